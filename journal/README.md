@@ -13,7 +13,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [shared-scans](shared-scans.md) | pages that span partitions, and are unpacked once for many views |
 | [kernels](kernels.md) | filters, small numerics, and wide rows with random keys |
 | [time-to-ready](time-to-ready.md) | where the suites' time went after that: page faults, strings, sums of floats, filters and planning |
-| [random-keys](random-keys.md) | keys that change at random, beyond memory: small blocks, larger filters, and merges that give way to backfills |
+| [random-keys](random-keys.md) | keys that change at random, beyond memory: small blocks, larger filters, and trials that failed |
 | [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
 | [fingerprints](fingerprints.md) | why a view that is lowered again has the same flows, and what happens if it hasn't |
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |

@@ -63,11 +63,16 @@ whenever a core is idle, as nothing gives reads a priority.
 
 A call in each comparison had kept the cache misses of searches in step from overlapping (`store/read/probes.rs`).
 
-**Large merges now give way to backfills,** until writes of 256 MiB are in arrears (`store/state/fuel.rs`). They had 16 times a backfill's weight, so a view that met one waited for its end.
+## Two changes of scheduling that were taken back
+
+All figures after the changes include these two, and those of the next section. The commit `store: take back two changes of scheduling` removes them. With them, seed 6500017 of the simulation had a
+[slow worker](fail-slow.md) that was not left out in 30 s. They probably only gave that seed another story, in which the detector has a gap; **that was not traced.**
+
+**Large merges gave way to backfills,** until writes of 256 MiB were in arrears. They have 16 times a backfill's weight, so a view that meets one waits for its end.
 Seven views took 7.4, 11.5 and 10.3 s, against 10.1, 12.3 and 9.3 in turn: within the noise in all. But `by_category`, which twice met a merge, took 0.5, 1.3 and 0.7 s against 2.8, 0.7 and 2.7.
 The merges are the tables' own and are only later, which once let an arrangement reach 13 runs, where the most had been 10.
 
-**A joining view's last step** ran on one thread for each flow, for up to 0.6 s of its trial. It is now cut as other catching up is. That was not timed alone.
+**A joining view's last step** runs on one thread for each flow, for up to 0.6 s of its trial. It was cut as other catching up is. That was not timed alone.
 
 ## What gained nothing
 

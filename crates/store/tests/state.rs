@@ -335,27 +335,6 @@ async fn a_merge_gives_way_to_an_epoch_until_that_ends_or_merges_are_in_arrears(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_merge_gives_way_to_a_backfill_until_that_ends_or_merges_are_in_arrears() {
-    for is_endless in [false, true] {
-        let (background, store) = (never_idle(), Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap());
-        let mut state = without_idle_time(&store, 0, background.handle());
-        state.set_unfinished([RelationId(99)].into());
-        let write = async |state: &mut State, keys, weight| {
-            append_range(state, keys, weight);
-            checkpoint(state).await;
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            state.trace(ID).stored_rows()
-        };
-        write(&mut state, 0..100, 1).await;
-        assert_eq!(write(&mut state, 0..100, -1).await, 200);
-        state.set_unfinished(is_endless.then_some(RelationId(99)).into_iter().collect());
-        let added = if is_endless { 1_000 } else { 1 };
-        assert_eq!(write(&mut state, 100..100 + added, 1).await, added as u64);
-        background.shutdown_background();
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn beyond_memory_a_key_of_text_costs_a_small_read() {
     let folder = tempfile::tempdir().unwrap();
     let store = reopen(folder.path(), u64::MAX).caching_at_most(1 << 20);

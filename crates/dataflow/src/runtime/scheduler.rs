@@ -31,7 +31,7 @@ use crate::host::spending::FlowWork;
 use crate::request::{start_shared_scan, start_step};
 use crate::runtime::view::{Build, View};
 use crate::runtime::{companions, split};
-use crate::{Caller, Host, Tuning};
+use crate::{Caller, Host, Tuning, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
@@ -362,7 +362,11 @@ impl Scheduler {
         let (_, epoch, flow, rows, behind) = behind.min()?;
         let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
         // On one thread alone, a view that needs more than the epochs leave of it would never catch up.
-        let shards = view.graph.flows[flow].catch_up_shards(&self.host, state, epoch);
+        let shards = (view.graph.flows[flow].catch_up_shards(&self.host, state, epoch)).max(shard::count_by_share(
+            &self.host,
+            rows as usize,
+            1.0,
+        ));
         let count = partitions_with(self.host.tuning.step_rows, rows, backfill)
             .min(backfill.progress().partitions().len().div_ceil(shards));
         // A partition that is in a chunked catch-up has a step to itself.

@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId};
-use seamline_store::{ArrangementId, State, Trace};
+use seamline_store::{ArrangementId, State};
 
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
@@ -108,11 +108,10 @@ impl Flow {
 
     /// Into how many steps, at least, to cut its catching up on the changes after `epoch`.
     pub fn catch_up_shards(&self, host: &Host, state: &State, epoch: Epoch) -> usize {
-        let changes = Vec::from_iter(self.inputs.iter().map(|&input| state.changes_since(input, epoch)));
-        let by_rows = shard::count_by_share(host, changes.iter().map(Trace::stored_rows).sum::<u64>() as usize, 1.0);
-        match changes.iter().any(|changes| changes.layout().is_replicated() && !changes.is_blank()) {
-            true => Pipeline::rescan_shards(host, &state.trace(self.inputs[0])).max(by_rows),
-            false => by_rows,
+        let mut changes = self.inputs.iter().map(|&input| state.changes_since(input, epoch));
+        match changes.any(|changes| changes.layout().is_replicated() && !changes.is_blank()) {
+            true => Pipeline::rescan_shards(host, &state.trace(self.inputs[0])),
+            false => 1,
         }
     }
 }

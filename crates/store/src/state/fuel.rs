@@ -12,11 +12,6 @@
 //! **Epochs go first.** A merge that shared a core with an epoch would double its length, for as long as the merge lasts. So fuel
 //! is burned only between epochs, unless merges are in *arrears*: they have done less than writes have paid for since they were
 //! last idle, by more than a fixed amount. That delays them by a bounded volume of writes, and leaves the argument above as it is.
-//!
-//! **So do backfills,** up to a smaller amount. Someone waits for a new view, and nobody for a merge, which would otherwise have
-//! all the time between the epochs until it was done.
-
-use std::time::Duration;
 
 use tokio::sync::{Semaphore, watch};
 
@@ -30,10 +25,6 @@ const UNIT_BYTES: u64 = 64;
 /// The arrears up to which merges give way to epochs, in multiples of the fuel that can be saved up. By default, writes of
 /// 1 GiB bring that much.
 const MAX_ARREARS: u64 = 64;
-/// The same for giving way to backfills: writes of 256 MiB.
-const MAX_ARREARS_FOR_BACKFILLS: u64 = 16;
-/// How long a page without fuel lets each other task of the background run first. That is longer than a backfill's step.
-const IDLE_HANDICAP: Duration = Duration::from_secs(1);
 
 /// The bytes of unpacked rows that merges may read at the epochs' priority.
 pub(super) struct Fuel {
@@ -48,7 +39,6 @@ pub(super) struct Fuel {
 #[derive(Default)]
 struct Priority {
     is_epoch_running: bool,
-    is_backfilling: bool,
     /// The bytes that writes have paid for since merges were last idle, less those that have been merged.
     arrears: u64,
 }
@@ -66,18 +56,12 @@ impl Fuel {
     /// None yet. Work without fuel runs on `background`.
     pub fn new(capacity_bytes: u64, background: Pool) -> Self {
         let capacity = capacity_bytes.div_ceil(UNIT_BYTES) as usize;
-        let background = background.behind_by(IDLE_HANDICAP);
         Self { permits: Semaphore::new(0), capacity, priority: watch::Sender::default(), background }
     }
 
     pub fn begin_epoch(&self) -> RunningEpoch {
         self.priority.send_modify(|it| it.is_epoch_running = true);
         RunningEpoch(self.priority.clone())
-    }
-
-    /// Notes whether any view is unfinished or trails.
-    pub fn set_backfilling(&self, is_backfilling: bool) {
-        self.priority.send_modify(|it| it.is_backfilling = is_backfilling);
     }
 
     /// Notes that no large merge is due.
@@ -102,14 +86,10 @@ impl Fuel {
         let (permits, when_idle) = (bytes.div_ceil(UNIT_BYTES as usize).min(self.capacity) as u32, work.clone());
         let when_idle = async { self.background.run(async move { Ok(when_idle()) }).await };
         self.priority.send_modify(|it| it.arrears = it.arrears.saturating_sub(bytes as u64));
-        let capacity_bytes = self.capacity as u64 * UNIT_BYTES;
-        let has_turn = |it: &Priority| {
-            (!it.is_epoch_running || it.arrears > MAX_ARREARS * capacity_bytes)
-                && (!it.is_backfilling || it.arrears > MAX_ARREARS_FOR_BACKFILLS * capacity_bytes)
-        };
+        let max_arrears = MAX_ARREARS * self.capacity as u64 * UNIT_BYTES;
         let fueled = async {
             let fuel = self.permits.acquire_many(permits).await.expect("it is never closed");
-            let _ = self.priority.subscribe().wait_for(has_turn).await;
+            let _ = self.priority.subscribe().wait_for(|it| !it.is_epoch_running || it.arrears > max_arrears).await;
             fuel.forget();
         };
         tokio::select! {

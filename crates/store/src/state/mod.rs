@@ -382,7 +382,6 @@ impl State {
 
     /// Says which views are unfinished.
     pub fn set_unfinished(&mut self, views: BTreeSet<RelationId>) {
-        self.shared.objects.fuel.set_backfilling(!views.is_empty());
         *self.shared.unfinished.lock() = views;
     }
 
