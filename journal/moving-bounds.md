@@ -27,6 +27,7 @@ Two workers of two threads, single runs on a crowded machine, all exact.
 | the same as a window | not run | 0.85 | 0.05 |
 | above a group's 99th percentile, 2M rows | not run | 0.28 | 0.04 |
 | a cross join to the mean and the deviation | not run | 0.36 | 0.02 |
+| `abs(x - mean) > 1.72 * deviation` | not ready in 20 s, without tolerances | 0.30 | 0.02 |
 
 The limit of 256 rows in a group is a guess. One group's rows lie on one worker, as a window's do.
 

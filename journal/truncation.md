@@ -53,4 +53,5 @@ Keeping a larger share would only make it rarer; a refill that stops at a second
 each view, as its salts ran out one after another, and ten views trailed for 70 s. The rebuilds were due after five seconds, but had to wait behind that.
 
 A reserve that outlasts twelve rebuilds would have been an eighteenth of the rows, by calculation, and no fixed share is enough for every rate. So a minimum of a time, or of the relation's key, is no longer truncated.
-That costs such a view the gain above. A queue by any other order still meets the same fault.
+That costs such a view the gain above. The same seed then reached 2.62 s in place of 69.74, and nothing trailed; each is one run, and the machine was less crowded for the second.
+A queue by any other order still meets the same fault.
