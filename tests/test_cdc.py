@@ -308,21 +308,21 @@ def test_a_table_without_a_list_of_columns_takes_those_upstream(cluster, upstrea
 def test_a_change_of_schema_stops_only_the_table_that_it_breaks(cluster, upstream):
     changes = {
         "retyped": ("ALTER TABLE {} ALTER n TYPE numeric(4, 0)", 'type of column "n"'),
-        "narrowed": ("ALTER TABLE {0} DROP n; INSERT INTO {0} VALUES (2)", "dropped or renamed"),
+        "renamed": ("ALTER TABLE {0} RENAME n TO m; INSERT INTO {0} VALUES (2)", "dropped or renamed"),
         "replaced": ("ALTER TABLE {} DROP n, ADD n int", "dropped or renamed"),
         "rekeyed": ("ALTER TABLE {0} DROP CONSTRAINT {0}_pkey", "has no key"),
         "gone": ("DROP TABLE {}", "has been dropped"),
     }
     for name in ["sound", *changes]:
         mirror(cluster, upstream, name, "id int PRIMARY KEY, n int", f"INSERT INTO {name} VALUES (1, 1)")
-    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM sound JOIN narrowed USING (id, n)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM sound JOIN renamed USING (id, n)")
     upstream.sql("ALTER TABLE sound ADD extra point", "ALTER TABLE sound RENAME TO moved")
     for number, (name, (change, saying)) in enumerate(changes.items(), 2):
         upstream.sql(f"{change.format(name)}; INSERT INTO moved VALUES ({number}, 0)")
         assert saying in await_error(cluster, name, "stopped")
         with refused("55000", saying):
             cluster.sql(f"SELECT * FROM {name}")
-    with refused("55000", 'table "narrowed" has stopped'):
+    with refused("55000", 'table "renamed" has stopped'):
         cluster.sql("SELECT * FROM v")
     catch_up(cluster, upstream)
     assert cluster.sql("SELECT * FROM sound ORDER BY id") == upstream.sql("SELECT id, n FROM moved ORDER BY id")

@@ -130,9 +130,9 @@ def test_a_block_that_the_topic_has_overtaken_writes_nothing(cluster, mock):
 
 def test_only_a_table_that_could_have_been_created_so_is_given_a_topic(cluster, mock):
     create(cluster)
-    cluster.sql("CREATE TABLE d (id int, n int)", "ALTER TABLE d DROP n", "CREATE TABLE s (id serial)")
+    cluster.sql("CREATE TABLE s (id serial)")
     cluster.sql("CREATE TABLE t_rejected (id int)", f"CREATE TABLE k (id int) {mock.source('t')}")
-    for table, sqlstate in {"v": "42809", "d": "0A000", "s": "22023", "t": "42P07", "k_rejected": "42809"}.items():
+    for table, sqlstate in {"v": "42809", "s": "22023", "t": "42P07", "k_rejected": "42809"}.items():
         with refused(sqlstate):
             cluster.sql(f"ALTER TABLE {table} SET {mock.source('t').removeprefix('WITH ')}")
     with refused("22023", "kafka"):

@@ -11,6 +11,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Acknowledgement, Command, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
@@ -100,6 +101,11 @@ impl Job {
     pub async fn amend(&self, table: RelationId, command: Command) -> Result<()> {
         let binding = Binding::from_iter(self.bound_to.lock().get(table).map(|it| Premise::refreshes(table, it)));
         self.source_writer.amend(command.bound(binding)).await
+    }
+
+    /// A table as its present session has it.
+    pub fn bound_table(&self, table: RelationId) -> Option<Arc<Relation>> {
+        self.bound_to.lock().get(table).cloned()
     }
 
     /// Begins a session that takes its tables' settings from `catalog`.

@@ -32,6 +32,7 @@ use seamline_core::{Catalog, RelationId, Result, SqlState};
 use self::options::Options;
 pub use self::options::{Altered, Defined};
 pub use self::ownership::awaits_detaching;
+pub use self::postgres::needs_copy;
 pub use self::supervisor::run;
 pub use self::vault::Vault;
 
@@ -66,6 +67,11 @@ pub async fn alter(
         true => postgres::alter(id, changes, catalog, vault).await,
         false => kafka::alter(id, changes, catalog, vault).await,
     }
+}
+
+/// Completes an `ALTER TABLE` that [needs a copy](needs_copy): it settles the new columns' types, and asks for that copy.
+pub async fn add_columns(id: RelationId, command: Command, catalog: &Catalog, vault: &Vault) -> Result<Altered> {
+    postgres::add_columns(id, owned(id, catalog, vault).await?, command, catalog, vault).await
 }
 
 /// The command that has a table copied again from its source.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter;
 use seamline_core::Result;
+use seamline_core::catalog::Column;
 use seamline_core::write::{Put, Replay};
 use seamline_sql::{Target, Type};
 
@@ -22,7 +23,7 @@ enum Cell {
     Text(Range<usize>),
 }
 
-/// Rows for one table, in order.
+/// Rows for one table, in order. A column's index is its place among the target's.
 pub struct Rows {
     target: Target,
     types: Vec<Type>,
@@ -46,6 +47,15 @@ impl Rows {
 
     pub fn target(&self) -> &Target {
         &self.target
+    }
+
+    pub fn column(&self, index: usize) -> &Column {
+        &self.target.relation.columns[self.target.columns[index]]
+    }
+
+    /// Whether a column is in the primary key.
+    pub fn is_key(&self, index: usize) -> bool {
+        self.target.key().contains(&self.target.columns[index])
     }
 
     pub fn types(&self) -> &[Type] {
@@ -116,7 +126,7 @@ impl Rows {
     /// The columns, with NULL in place of each value that is at fault.
     pub fn parse(&self) -> (Vec<ArrayRef>, Faults) {
         let mut faults = Faults::new();
-        ((0..self.types.len()).map(|column| self.column(column, &mut faults)).collect(), faults)
+        ((0..self.types.len()).map(|column| self.parse_column(column, &mut faults)).collect(), faults)
     }
 
     /// The write of the rows that it `keeps`, given their parsed columns. A row with unchanged values that are not at
@@ -129,7 +139,7 @@ impl Rows {
             let gaps =
                 (0..self.types.len()).filter(|&it| self.is_unchanged(row, it) && !faults.contains_key(&(row, it)));
             let gaps_before = unchanged.len();
-            unchanged.extend(gaps.map(|column| (deletes.len(), column)));
+            unchanged.extend(gaps.map(|column| (deletes.len(), self.target.columns[column])));
             let has_fault = faults.range((row, 0)..(row + 1, 0)).next().is_some();
             incomplete.push(self.deletes[row] || has_fault || unchanged.len() > gaps_before);
             deletes.push(self.deletes[row]);
@@ -142,8 +152,8 @@ impl Rows {
         Ok(Replay { unchanged, ..Put { deletes, ..put }.into() })
     }
 
-    fn column(&self, index: usize, faults: &mut Faults) -> ArrayRef {
-        let column = &self.target.relation.columns[index];
+    fn parse_column(&self, index: usize, faults: &mut Faults) -> ArrayRef {
+        let column = self.column(index);
         let mut blame = |row, reason: &str| drop(faults.insert((row, index), reason.to_owned()));
         let mut values: Vec<_> = (0..self.len()).map(|row| self.get(row, index)).collect();
         for row in (0..self.len()).filter(|&row| column.not_null && values[row].is_none()) {

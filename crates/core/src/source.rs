@@ -59,6 +59,9 @@ pub struct UpstreamTypes {
     pub has_other_encoding: bool,
     /// Whether it takes each byte for a character, as the encoding `SQL_ASCII` does.
     pub counts_bytes: bool,
+    /// The table's columns that upstream has dropped. Their stored values mean nothing.
+    #[serde(default)]
+    pub dropped_columns: BTreeSet<String>,
 }
 
 impl UpstreamTypes {

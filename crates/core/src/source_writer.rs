@@ -49,6 +49,9 @@ pub trait SourceWriter: Send + Sync {
     /// Waits until a commit may have another catalog than that of `epoch`.
     async fn catalog_changed(&self, epoch: Epoch);
 
+    /// Whether a table's columns are being altered after `epoch`, or have been. It is true before any client hears of that.
+    fn alters_columns(&self, table: RelationId, epoch: Epoch) -> bool;
+
     /// The bytes of writes that make an ordinary epoch on this worker. No batch should have many more.
     fn epoch_bytes(&self) -> usize;
 

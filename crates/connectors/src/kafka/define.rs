@@ -74,8 +74,6 @@ pub async fn attach(id: RelationId, options: Options, catalog: &Catalog, vault: 
     let table = catalog.get(id).expect("bound in this catalog");
     if table.noun() != Noun::Table {
         return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table", table.name)));
-    } else if table.visible().len() < table.columns.len() {
-        return Err(SqlState::NOT_SUPPORTED.error("a table that has had a column dropped can't be given a source"));
     }
     let Defined { relation, notices, .. } = define(Relation::clone(table), options, catalog, vault).await?;
     let source = Box::new(Source { state: SourceState::Ready, ..*relation.source.expect("just defined") });

@@ -61,8 +61,10 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
     let Some(source) = relation.source.as_deref().filter(|it| it.refreshes == refreshes) else {
         return pending().await;
     };
-    let (settings, epoch) = (job.vault.open(&source.settings)?, snapshot.epoch());
-    let session = Session { job, table, relation: &relation, source, settings };
+    let (mut settings, epoch): (Settings, _) = (job.vault.open(&source.settings)?, snapshot.epoch());
+    // Other columns, like other options, have the rejects decoded again.
+    settings.revision ^= u64::from(relation.evolution.version);
+    let session = Session { job, table, relation: &relation, source, settings, epoch };
     let work = async {
         if relation.failure().is_some() {
             drop(snapshot);
@@ -80,7 +82,7 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
     };
     tokio::select! {
         result = work => result,
-        result = session.outdated(epoch) => result.map(|()| job.report(table, None)),
+        result = session.outdated() => result.map(|()| job.report(table, None)),
     }
 }
 
@@ -90,6 +92,8 @@ struct Session<'a> {
     relation: &'a Arc<Relation>,
     source: &'a Source,
     settings: Settings,
+    /// When the table was so.
+    epoch: Epoch,
 }
 
 impl Session<'_> {
@@ -135,6 +139,10 @@ impl Session<'_> {
                         topic_id = id;
                     }
                     Some(ConsumerEvent::Ends(ends)) => drop(found_ends.take().map(|sender| sender.send(ends))),
+                    // Its messages may have been sent after `ADD COLUMN` returned. The next session reads them.
+                    Some(ConsumerEvent::Batch(..)) if job.source_writer.alters_columns(self.table, self.epoch) => {
+                        return pending().await;
+                    }
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
                         let writes = rejects.writes(job, *decoded, &Retried::new()).await;
@@ -203,7 +211,9 @@ impl Session<'_> {
     /// A decoder for what follows these offsets.
     fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
         let history = History::merged(offsets.values().map(|read| &read.events));
-        let target = Target::new(self.table, self.relation.clone());
+        let mut target = Target::new(self.table, self.relation.clone());
+        // With the dropped ones, as the history knows columns by their indices.
+        target.columns = (0..self.relation.columns.len()).collect();
         Decoder::new(target, &self.settings, history, self.job.source_writer.row_sizes())
     }
 
@@ -296,15 +306,17 @@ impl Session<'_> {
         self.job.amend(self.table, Command::AlterSource { table: self.table, old, new, slot: None }).await
     }
 
-    /// The table's source at a commit, unless it has other options by then, or has stopped or resumed.
+    /// The table's source at a commit, unless it has other options or columns by then, or has stopped or resumed.
     fn current(&self, snapshot: &dyn Snapshot) -> Option<Box<Source>> {
-        let now = snapshot.catalog().get(self.table)?.source.as_deref()?;
+        let table = snapshot.catalog().get(self.table)?;
+        let now = table.source.as_deref().filter(|_| table.evolution.version == self.relation.evolution.version)?;
         let [then, standing] = [self.source, now].map(|it| (&it.settings, it.refreshes, it.state.failure()));
         (standing == then).then(|| Box::new(now.clone()))
     }
 
-    /// Waits until the session is no longer [current](Self::current), which it was at `epoch`.
-    async fn outdated(&self, mut epoch: Epoch) -> Result<()> {
+    /// Waits until the session is no longer [current](Self::current).
+    async fn outdated(&self) -> Result<()> {
+        let mut epoch = self.epoch;
         loop {
             self.job.source_writer.catalog_changed(epoch).await;
             let snapshot = self.job.source_writer.snapshot().await?;

@@ -28,12 +28,13 @@ use super::connection::{Connection, Purpose};
 use super::difference::Difference;
 use super::encoding::{Encoding, SEND_AS_STORED};
 use super::link::Link;
+use super::log::Misfit;
 use super::mirror::Mirror;
 use super::path::on_trusted_path;
 use super::position::{HistoryToken, LsnWithToken};
 use super::rejects::Rejects;
 use super::settings::Database;
-use super::shape::{Reason, Shape};
+use super::shape::Shape;
 use super::slot;
 use super::wire::{self, Lsn, Value, violation};
 use crate::job::{DOWN, Job};
@@ -86,15 +87,17 @@ pub struct TableCopy<'a> {
 }
 
 impl TableCopy<'_> {
-    /// Makes one attempt. The inner error is one that no further attempt would mend.
-    pub async fn run(&self) -> Result<Result<(), Reason>> {
+    /// Makes one attempt. It returns a misfit if no further attempt would do better.
+    pub async fn run(&self) -> Result<Option<Misfit>> {
         let Self { job, target, link, .. } = *self;
         let mut catalog = Connection::open(self.database, Purpose::Sql).await?;
         let Some(shape) = self.shape(&mut catalog).await? else {
-            return Ok(Err(format!("{} has been dropped", link.shape.name)));
+            return Ok(Some(Misfit::stop(target.table, format!("{} has been dropped", link.shape.name))));
         };
-        if let Err(reason) = link.for_copy(&shape) {
-            return Ok(Err(reason));
+        if let Some(noted) = link.noting_drops(&target.relation, &shape) {
+            return Ok(Some(Misfit::relink(target.table, noted)));
+        } else if let Err(reason) = link.for_copy(&shape) {
+            return Ok(Some(Misfit::stop(target.table, reason)));
         }
         slot::publish(&mut catalog, self.slot, &shape).await?;
         let reason = target.relation.source.as_ref().and_then(|source| source.state.recopy_reason());
@@ -117,7 +120,7 @@ impl TableCopy<'_> {
             job.settled().await?;
             job.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
         }
-        Ok(Ok(()))
+        Ok(None)
     }
 
     async fn export_snapshot(&self) -> Result<(Connection, Exported)> {

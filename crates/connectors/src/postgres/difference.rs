@@ -44,7 +44,8 @@ impl Difference {
     /// Starts with the removal of all rows that the table has at `snapshot`.
     pub async fn from_stored(target: &Target, snapshot: &dyn Snapshot, job: &Job, folder: &Path) -> Result<Self> {
         let types = target.relation.columns.iter().map(|column| column.data_type.clone()).collect();
-        let key = if target.relation.is_bag() { &target.columns } else { target.key() };
+        let columns = Vec::from_iter(0..target.relation.columns.len());
+        let key = if target.relation.is_bag() { &columns } else { target.key() };
         let mut difference = Self {
             table: target.table,
             layout: Layout::new(types, key, &[]),
@@ -53,7 +54,7 @@ impl Difference {
             file: Scratch::new(job, folder),
             extents: BTreeMap::new(),
         };
-        let read = Read { relation: target.table, selection: Selection::default(), columns: target.columns.clone() };
+        let read = Read { relation: target.table, selection: Selection::default(), columns };
         let mut batches = stream::iter(snapshot.read_unchecked(read).await?).flatten();
         while let Some(rows) = batches.try_next().await? {
             difference.add(Changes::of(&rows, -1)).await?;

@@ -43,6 +43,12 @@ pub struct Link {
     /// The OIDs of such partitions that were [being altered](Member::is_being_altered) again. The next check judges them anew.
     #[serde(default)]
     pub unconfirmed: BTreeSet<u32>,
+    /// This table's columns that upstream has dropped. The next session takes them out of the shape.
+    #[serde(default)]
+    dropped: BTreeSet<String>,
+    /// Whether a column that has left the shape was in [`Collation::CodePoints`]. It may come back so.
+    #[serde(default)]
+    had_code_points: bool,
 }
 
 impl Link {
@@ -72,8 +78,7 @@ impl Link {
             let is_key = key.contains(&index);
             let ty = column_type(theirs, is_listed.then(|| Type::of(own)), is_key, in_c)
                 .map_err(|why| format!("column \"{}\" of {name} {why}", own.name))?;
-            notices
-                .extend(ty.foreign().map(|it| format!("column \"{}\" has the type {it}: {}", own.name, it.advice())));
+            notices.extend(advice(&own.name, ty));
             (own.data_type, own.sql_type, own.not_null) = (ty.data_type(), ty.to_string(), own.not_null || is_key);
             if column_type(theirs, None, is_key, in_c).is_ok_and(|natural| !is_same_meaning(natural, ty)) {
                 casts.insert(own.name.clone());
@@ -99,6 +104,8 @@ impl Link {
             whole_from: 0,
             truncations: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
+            dropped: BTreeSet::new(),
+            had_code_points: false,
         };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
@@ -121,7 +128,9 @@ impl Link {
     pub fn types(&self) -> UpstreamTypes {
         let columns = || self.shape.columns.iter();
         let labels = |it: &Column| Some((*self.enums.get(&it.name)?, it.labels.as_ref()?.keys().cloned().collect()));
-        let is_unicode = !self.shape.has_c_default || columns().any(|it| it.collation == Collation::CodePoints);
+        let is_unicode = !self.shape.has_c_default
+            || self.had_code_points
+            || columns().any(|it| it.collation == Collation::CodePoints);
         UpstreamTypes {
             enums: columns().filter_map(labels).collect(),
             has_unicode_ctype: is_unicode && !self.in_c,
@@ -130,6 +139,7 @@ impl Link {
             odd_case: if self.in_c { OddCase::default() } else { self.shape.odd_case.clone() },
             has_other_encoding: self.shape.encoding != "UTF8",
             counts_bytes: self.shape.encoding == "SQL_ASCII" && !self.in_c,
+            dropped_columns: self.dropped.clone(),
         }
     }
 
@@ -178,11 +188,62 @@ impl Link {
         })
     }
 
-    /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
-    pub fn renewed(&self, table: &Relation, shape: &Shape) -> Result<Self, Reason> {
-        let mut settled = table.clone();
+    /// The same link with a note of the columns that upstream has dropped by `now`, if there are any that `table` can do without.
+    /// One that was renamed or replaced doesn't count.
+    pub fn noting_drops(&self, table: &Relation, now: &Shape) -> Option<Self> {
+        let is_gone = |then: &&Column| now.columns.iter().all(|it| it.number != then.number && it.name != then.name);
+        let gone = Vec::from_iter(self.shape.columns.iter().filter(is_gone).map(|column| column.name.clone()));
+        let is_needed = |name: &String| table.position(name).is_some_and(|index| table.columns[index].not_null);
+        let can_go_on = (1..self.shape.columns.len()).contains(&gone.len()) && !gone.iter().any(is_needed);
+        can_go_on.then(|| Self { dropped: self.dropped.iter().cloned().chain(gone).collect(), ..self.clone() })
+    }
+
+    /// The same link without the columns that have been dropped, upstream or from `table`; and the names of those.
+    pub fn narrowed(&self, table: &Relation) -> (Self, Vec<String>) {
+        let (mut link, mut names) = (self.clone(), Vec::new());
+        for (index, Column { name, collation, .. }) in self.shape.columns.iter().enumerate().rev() {
+            if self.dropped.contains(name) || table.position(name).is_none() {
+                link.had_code_points |= *collation == Collation::CodePoints;
+                link.earlier.iter_mut().for_each(|(_, names)| names.remove(index));
+                names.push(link.shape.columns.remove(index).name);
+            }
+        }
+        (link, names)
+    }
+
+    /// The index in `table` of each column that is followed. The link must have been [narrowed](Self::narrowed).
+    pub fn columns_in(&self, table: &Relation) -> Vec<usize> {
+        self.shape.columns.iter().filter_map(|column| table.position(&column.name)).collect()
+    }
+
+    /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names. It settles
+    /// the types of the columns from `first_new` on, and returns what the user should know about those.
+    pub fn renewed(
+        &self,
+        table: &mut Relation,
+        first_new: usize,
+        shape: &Shape,
+    ) -> Result<(Self, Vec<String>), Reason> {
+        let is_dropped = |name: &String| self.dropped.contains(name) && shape.columns.iter().all(|it| it.name != *name);
+        let (dropped, followed): (Vec<_>, Vec<_>) =
+            table.visible().into_iter().partition(|&index| index < first_new && is_dropped(&table.columns[index].name));
+        let key = table.key().iter().filter_map(|index| followed.iter().position(|it| it == index)).collect();
+        let columns = followed.iter().map(|&index| table.columns[index].clone()).collect();
+        let mut settled = Relation { columns, kind: Kind::Table { key }, ..table.clone() };
+        if followed.is_empty() {
+            return Err(format!("{} has none of this table's columns", shape.name));
+        }
         let (link, _) = Self::new(&mut settled, shape, self.in_c)?;
-        for ((own, settled), theirs) in table.columns.iter().zip(&settled.columns).zip(&link.shape.columns) {
+        let (mut casts, mut notices) = (self.casts.clone(), Vec::new());
+        for ((&index, settled), theirs) in followed.iter().zip(&settled.columns).zip(&link.shape.columns) {
+            let own = &mut table.columns[index];
+            if index >= first_new {
+                own.clone_from(settled);
+                casts.remove(&own.name);
+                casts.extend(link.casts.get(&own.name).cloned());
+                notices.extend(advice(&own.name, Type::of(own)));
+                continue;
+            }
             let is_new_cast = link.casts.contains(&own.name) && !self.casts.contains(&own.name);
             if own != settled || is_new_cast && !behave_alike(Type::of(own), theirs.local_type(self.in_c)?) {
                 let (column, ty) = (&own.name, &theirs.base_name);
@@ -192,13 +253,18 @@ impl Link {
                 ));
             }
         }
-        self.check_collations(Self { casts: self.casts.clone(), ..link })
+        // No view has been planned for the new columns.
+        let older = link.shape.columns[..followed.partition_point(|&index| index < first_new)].to_vec();
+        self.check_collations(Self { shape: link.shape.with_columns(older), ..link.clone() })?;
+        let dropped = dropped.into_iter().map(|index| table.columns[index].name.clone()).collect();
+        Ok((Self { casts, dropped, had_code_points: self.had_code_points, ..link }, notices))
     }
 
     /// The integer columns that `table` reads as another type than upstream now has, each with that type.
     pub fn retypings(&self, table: &Relation) -> Vec<(usize, String)> {
-        let columns = self.shape.columns.iter().enumerate().filter(|(_, column)| !self.casts.contains(&column.name));
-        let types = columns.filter_map(|(index, column)| Some((index, column.local_type(self.in_c).ok()?)));
+        let columns = self.shape.columns.iter().filter(|column| !self.casts.contains(&column.name));
+        let types =
+            columns.filter_map(|column| Some((table.position(&column.name)?, column.local_type(self.in_c).ok()?)));
         let integers = types.filter(|&(_, ty)| behave_alike(ty, Type::Int)).map(|(index, ty)| (index, ty.to_string()));
         integers.filter(|(index, ty)| table.read_type(*index, None) != ty).collect()
     }
@@ -326,6 +392,11 @@ impl Link {
             false => Err(format!("{} has {}, but this table has {}", self.shape.name, list(theirs), list(&self.key))),
         }
     }
+}
+
+/// What the user should know about a column of this type.
+fn advice(column: &str, ty: Type) -> Option<String> {
+    ty.foreign().map(|it| format!("column \"{column}\" has the type {it}: {}", it.advice()))
 }
 
 /// The type here of a column upstream. A `listed` type is a cast, which must keep every value: one that it can't is rejected.

@@ -79,18 +79,35 @@ impl Evidence {
     }
 }
 
-/// A table that can't follow the log any further, and the state that it must be put in.
-pub struct Misfit(pub RelationId, pub SourceState);
+/// A table that can't follow the log any further, and what must be committed before the next session.
+pub struct Misfit(pub RelationId, pub Remedy);
+
+pub enum Remedy {
+    /// A state in which the table is unreadable.
+    Suspend(SourceState),
+    /// A link with which it can go on from its offset.
+    Relink(Box<Link>),
+}
 
 impl Misfit {
     /// It no longer fits upstream.
     pub fn stop(table: RelationId, reason: Reason) -> Self {
-        Self(table, SourceState::Stopped(format!("{reason}. Once the cause is gone, REFRESH TABLE copies it again")))
+        Self(
+            table,
+            Remedy::Suspend(SourceState::Stopped(format!(
+                "{reason}. Once the cause is gone, REFRESH TABLE copies it again"
+            ))),
+        )
     }
 
     /// Its rows may be wrong, which a new copy mends.
     pub fn recopy(table: RelationId, reason: Reason) -> Self {
-        Self(table, SourceState::Recopying { reason, has_copy: false })
+        Self(table, Remedy::Suspend(SourceState::Recopying { reason, has_copy: false }))
+    }
+
+    /// It has lost columns.
+    pub fn relink(table: RelationId, link: Link) -> Self {
+        Self(table, Remedy::Relink(link.into()))
     }
 }
 

@@ -103,7 +103,7 @@ impl Mirror {
 /// Adds the values that their columns would take, but not as they are.
 fn reject_inexact(rows: &Rows, faults: &mut Faults) {
     for (column, &ty) in rows.types().iter().enumerate() {
-        let is_key = rows.target().key().contains(&column);
+        let is_key = rows.is_key(column);
         let is_inexact = |text: &&str| match ty {
             Type::Decimal { scale, .. } => {
                 text.split_once('.').is_some_and(|(_, digits)| digits.trim_end_matches('0').len() > scale.into())

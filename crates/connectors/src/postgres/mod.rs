@@ -10,6 +10,7 @@
 
 mod alter;
 mod boundary;
+mod columns;
 mod connection;
 mod copy;
 mod difference;
@@ -40,9 +41,11 @@ use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
 use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, Slot};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
+pub use self::columns::needs_copy;
 use self::connection::{Connection, Purpose, within};
 use self::link::Link;
 pub use self::session::run;
@@ -104,13 +107,31 @@ pub async fn alter(
 
 /// The settings with which a table is to be copied again, from whichever table upstream now has the name in its options.
 pub async fn renew(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result<Secret> {
+    let (link, shape) = link_and_shape(table, catalog, vault).await?;
+    Ok(plain(&link.renewed(&mut table.clone(), table.columns.len(), &shape).map_err(invalid)?.0))
+}
+
+/// Completes an `ALTER TABLE` that [needs a copy](needs_copy).
+pub async fn add_columns(
+    id: RelationId,
+    table: &Relation,
+    command: Command,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Altered> {
+    let (link, shape) = link_and_shape(table, catalog, vault).await?;
+    columns::with_copy(id, table, command, &link, &shape)
+}
+
+/// A table's stored link, and the present shape of the table that its options name.
+async fn link_and_shape(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result<(Link, Shape)> {
     let (source, owner) = (table.source.as_ref().expect("a follower"), vault.owner().await?);
     let slot = source.slot.as_ref().and_then(|name| catalog.slots().get(name)).filter(|slot| slot.owner == owner);
     let slot = slot.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?;
     let (database, link): (Database, Link) = (vault.open(&slot.settings)?, vault.open(&source.settings)?);
     let name = source.option("table").expect("a required option");
     let shape = look_up(&database.shared_by([&**source])?, name, link.shape.oid).await?;
-    Ok(plain(&link.renewed(table, &shape).map_err(invalid)?))
+    Ok((link, shape))
 }
 
 /// The table upstream that has this name, or else the one with the `former` OID.

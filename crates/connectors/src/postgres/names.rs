@@ -40,6 +40,13 @@ impl Names {
         }
     }
 
+    /// Forgets the column with this index.
+    pub fn remove(&mut self, column: usize) {
+        self.versions.remove(column);
+        self.labels.remove(column);
+        self.places.values_mut().for_each(|places| _ = places.remove(column));
+    }
+
     pub fn has_label(&self, column: usize, label: &str) -> bool {
         self.labels[column].contains(label)
     }

@@ -57,6 +57,11 @@ impl Rejects {
         Ok(rejects)
     }
 
+    /// Whether the column with this name may have any.
+    pub fn lists(&self, column: &str) -> bool {
+        self.counts.contains_key(column)
+    }
+
     /// The write that keeps the list right through these `rows` of the table, which may first be emptied.
     pub fn update(&mut self, truncates: bool, rows: &Rows, faults: &Faults) -> Result<Option<Write>> {
         if self.counts.is_empty() && faults.is_empty() && !truncates {
@@ -77,7 +82,7 @@ impl Rejects {
     fn count(&mut self, rows: &Rows, faults: &Faults, list: &mut Rows) {
         let mut reasons = BTreeMap::new();
         for (&(row, column), reason) in faults {
-            let name = &rows.target().relation.columns[column].name;
+            let name = &rows.column(column).name;
             *self.counts.entry(name.clone()).or_default() += if rows.is_deletion(row) { -1 } else { 1 };
             reasons.insert(name, reason);
         }
@@ -87,7 +92,8 @@ impl Rejects {
     }
 
     fn list_by_key(&mut self, rows: &Rows, faults: &Faults, list: &mut Rows) {
-        let (columns, key) = (&rows.target().relation.columns, rows.target().key());
+        let columns = Vec::from_iter((0..rows.types().len()).map(|index| rows.column(index)));
+        let key = Vec::from_iter((0..columns.len()).filter(|&index| rows.is_key(index)));
         self.counts.extend(faults.keys().map(|&(_, column)| (columns[column].name.clone(), 1)));
         let suspects = Vec::from_iter(columns.iter().enumerate().filter(|(_, it)| self.counts.contains_key(&it.name)));
         let key_of = |row| {

@@ -20,7 +20,7 @@ use super::copy::TableCopy;
 use super::encoding::UNCONVERTIBLE;
 use super::follow::Follow;
 use super::link::Link;
-use super::log::{Evidence, Log, Misfit};
+use super::log::{Evidence, Log, Misfit, Remedy};
 use super::mirror::Mirror;
 use super::position::{DIVERGED, LsnWithToken, PRODUCER};
 use super::rejects::Rejects;
@@ -30,6 +30,7 @@ use super::standby;
 use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
+use crate::vault::plain;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
@@ -44,6 +45,25 @@ struct Table {
     rejects: Rejects,
     /// None while it needs a copy.
     position: Option<LsnWithToken>,
+}
+
+impl Table {
+    /// What must happen first, if its link has columns that have been dropped.
+    fn narrowing(&self) -> Option<Misfit> {
+        let (Target { table, relation, .. }, name) = (&self.target, &self.link.shape.name);
+        let (link, gone) = self.link.narrowed(relation);
+        // Without a key, a row is found by all its stored values.
+        let needs_copy = relation.is_bag() || gone.iter().any(|column| self.rejects.lists(column));
+        Some(match gone.first()? {
+            _ if link.shape.columns.is_empty() => {
+                Misfit::stop(*table, format!("{name} has none of this table's columns"))
+            }
+            column if needs_copy && self.position.is_some() => {
+                Misfit::recopy(*table, format!("column \"{column}\" was dropped"))
+            }
+            _ => Misfit::relink(*table, link),
+        })
+    }
 }
 
 struct Session<'a> {
@@ -105,8 +125,11 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
         misfits => misfits,
     };
     // Nothing more is admitted until this is committed, so the other tables never move on without one that is read.
-    for Misfit(table, state) in misfits {
-        job.suspend(table, state).await?;
+    for Misfit(table, remedy) in misfits {
+        match remedy {
+            Remedy::Suspend(state) => job.suspend(table, state).await?,
+            Remedy::Relink(link) => job.set_settings(table, plain(&*link), link.types()).await?,
+        }
     }
     Ok(())
 }
@@ -155,10 +178,11 @@ impl<'a> Session<'a> {
         let mut tables = Vec::new();
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
-            let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
+            let link: Link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
             let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
             let position = offset.as_ref().map(LsnWithToken::read).transpose()?;
-            let target = Target::new(id, relation);
+            let mut target = Target::new(id, relation);
+            target.columns = link.columns_in(&target.relation);
             tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, position });
         }
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
@@ -194,6 +218,11 @@ impl<'a> Session<'a> {
 
     /// Returns when it is time for another session, with the tables that must be suspended first.
     async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
+        if let misfits = Vec::from_iter(self.tables.iter().filter_map(Table::narrowing))
+            && !misfits.is_empty()
+        {
+            return Ok(misfits);
+        }
         let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
         let start = within(CHECK_TIMEOUT, keeper.position()).await?.unwrap_or_default();
         let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
@@ -254,7 +283,7 @@ impl<'a> Session<'a> {
                 gone = self.outdated(Some(table)) => return gone.map(|()| None),
             };
             match copied {
-                Ok(copied) => return Ok(copied.err().map(|reason| Misfit::stop(target.table, reason))),
+                Ok(misfit) => return Ok(misfit),
                 Err(error) if error.state.as_str().starts_with(ACCESS_RULE_VIOLATION) || is_unsendable(&error) => {
                     return Ok(Some(Misfit::stop(target.table, error.message)));
                 }
@@ -287,7 +316,7 @@ impl<'a> Session<'a> {
     async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
         let standing = |id, table: &Relation| {
             let options = table.source.as_ref().map(|source| source.options.clone());
-            (Premise::refreshes(id, table), awaits_recopy(table), options)
+            (Premise::refreshes(id, table), awaits_recopy(table), options, table.evolution.version)
         };
         let own = Vec::from_iter(self.tables.iter().map(|it| standing(it.target.table, &it.target.relation)));
         let mut epoch = self.epoch;

@@ -223,7 +223,7 @@ impl<'a> Validator<'a> {
         let Changed { digest, shapes, log_end } = changed;
         let (mut misfits, mut moved) = (Vec::new(), Vec::new());
         for (&table, link) in &self.links {
-            match successor(table, link, &shapes, self.slot) {
+            match successor(self.job, table, link, &shapes, self.slot) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
@@ -244,10 +244,13 @@ impl<'a> Validator<'a> {
 }
 
 /// The link that follows `link`, given the `shapes` of all that `publication` has now.
-fn successor(table: RelationId, link: &Link, shapes: &[Shape], publication: &str) -> Result<Link, Misfit> {
+fn successor(job: &Job, table: RelationId, link: &Link, shapes: &[Shape], publication: &str) -> Result<Link, Misfit> {
     let (then, stop) = (&link.shape, |reason| Misfit::stop(table, reason));
     let now = shapes.iter().find(|shape| shape.oid == then.oid);
     let now = now.ok_or_else(|| stop(format!("{} has been dropped, or is no longer published", then.name)))?;
+    if let Some(noted) = job.bound_table(table).and_then(|relation| link.noting_drops(&relation, now)) {
+        return Err(Misfit::relink(table, noted));
+    }
     let next = link.for_copy(now).map_err(stop)?;
     if now.publications.get(publication) != then.publications.get(publication) {
         return Err(stop(format!("the publication {publication} was altered, and may lack changes to {}", now.name)));

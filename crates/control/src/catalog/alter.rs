@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use seamline_core::catalog::{ColumnChange, Definition, Relation};
-use seamline_core::source::{Slot, Source, rejects_of};
+use seamline_core::source::{Slot, Source, SourceState, rejects_of};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 /// As many as PostgreSQL allows, which also counts those that have been dropped.
@@ -52,6 +52,7 @@ pub(super) fn check_free(relation: &Relation, name: &str) -> Result<()> {
 pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChange) -> Result<Vec<Definition>> {
     let (mut table, mut definitions) = (Relation::clone(catalog.get(id).expect("just found")), Vec::new());
     let name = table.name.clone();
+    check_source_allows(&table, &change)?;
     match change {
         ColumnChange::Add { column, missing, .. } => {
             check_free(&table, &column.name)?;
@@ -86,6 +87,32 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
     }
     definitions.push(Definition::SetColumns(id, table.columns, table.evolution));
     Ok(definitions)
+}
+
+/// Fails if the table has a source that couldn't follow this change.
+fn check_source_allows(table: &Relation, change: &ColumnChange) -> Result<()> {
+    let Some(source) = &table.source else { return Ok(()) };
+    let awaits_copy = matches!(source.state, SourceState::Recopying { has_copy: false, .. });
+    let reason = match change {
+        ColumnChange::Add { column, .. } if column.default.is_some() => {
+            "a column of a table with a source can't have a DEFAULT"
+        }
+        // Its rows are partitioned by all their columns.
+        ColumnChange::Add { .. } if table.is_bag() => {
+            "a table that follows a database can get a column only if it has a key"
+        }
+        ColumnChange::Add { .. } if table.follows_database() && !awaits_copy => {
+            "a table that follows a database can get a column only by a statement that is sent alone, outside a block"
+        }
+        ColumnChange::Widen { .. } if table.follows_database() => {
+            "the types of a table that follows a database can't be altered; drop the column, and add it again"
+        }
+        ColumnChange::Widen { to, .. } if table.key().contains(&column_of(table, &to.name)?) => {
+            "the types in the key of a table with a source can't be altered"
+        }
+        _ => return Ok(()),
+    };
+    Err(SqlState::NOT_SUPPORTED.error(reason))
 }
 
 /// The definitions that put the source `new` in the place of `old`.

@@ -290,8 +290,10 @@ fn check_own_columns(catalog: &Catalog, id: RelationId) -> Result<()> {
 }
 
 fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChange) -> Result<Decision> {
-    check_own_columns(catalog, id)?;
     let (table, mut doomed) = (catalog.get(id).expect("just found"), BTreeSet::new());
+    if table.source.is_none() {
+        check_own_columns(catalog, id)?;
+    }
     match &change {
         ColumnChange::Add { column, if_not_exists: true, .. }
             if let Err(taken) = alter::check_free(table, &column.name) =>

@@ -59,6 +59,19 @@ impl Relation {
         lists.flat_map(|(_, list)| list.split_terminator(',')).map(str::trim).map(position).collect()
     }
 
+    /// Fails if one of the columns at these indices has been dropped in the database that the table follows.
+    pub fn check_followed(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
+        let dropped = self.source.as_ref().map(|source| &source.types.dropped_columns);
+        let Some(dropped) = dropped.filter(|names| !names.is_empty()) else { return Ok(()) };
+        let mut names = columns.into_iter().filter_map(|index| self.columns.get(index)).map(|column| &column.name);
+        let Some(name) = names.find(|&name| dropped.contains(name)) else { return Ok(()) };
+        Err(crate::SqlState::NOT_READY.error(format!(
+            "column \"{name}\" of table \"{}\" has been dropped upstream. Drop it here too, with ALTER TABLE; or, once \
+             upstream has it again, run REFRESH TABLE",
+            self.name
+        )))
+    }
+
     /// Whether the column at this index was added after the relation was created.
     pub fn was_added(&self, column: usize) -> bool {
         column + self.evolution.missing.len() >= self.columns.len()

@@ -203,7 +203,7 @@ impl Default for Catalog {
 
 impl Catalog {
     /// The types of the followed tables that a relation is, or reads through any views. Fails if a view on the way names an
-    /// enum label that has been renamed since, because its query would now fail upstream.
+    /// enum label that has been renamed since, or a column that has been dropped, because its query would now fail upstream.
     pub fn upstream_types<'a>(&'a self, relation: &'a Relation) -> Result<Vec<&'a UpstreamTypes>> {
         let (mut pending, mut seen) = (vec![relation], BTreeSet::new());
         let (mut types, mut labels) = (Vec::new(), Vec::new());
@@ -211,6 +211,9 @@ impl Catalog {
             types.extend(relation.source.iter().map(|source| &source.types));
             let Some(sql) = relation.sql() else { continue };
             labels.extend(&sql.enum_labels);
+            for it in &sql.references {
+                self.get(it.relation).map_or(Ok(()), |table| table.check_followed(it.used.iter().copied()))?;
+            }
             let unseen = sql.references.iter().filter(|it| seen.insert(it.relation));
             pending.extend(unseen.filter_map(|it| self.get(it.relation)).map(|it| &**it));
         }

@@ -53,7 +53,7 @@ impl Lookups {
     /// See [`Snapshot::look_up`](seamline_core::cluster::Snapshot::look_up).
     pub async fn look_up(&self, commit: &Commit, lookup: &Lookup) -> Result<Option<RecordBatch>> {
         let id = lookup.read.relation;
-        self.reader.check(commit, &self.catalog, id).await?;
+        self.reader.check_read(commit, &self.catalog, &lookup.read).await?;
         let paths = self.paths.lock().entry(id).or_insert_with(|| AccessPath::all(&self.catalog, id).collect()).clone();
         let Some(route) = Route::best(&paths, commit, lookup) else { return Ok(None) };
 

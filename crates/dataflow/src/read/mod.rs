@@ -42,7 +42,7 @@ pub async fn read(
     catalog: &Catalog,
     read: Read,
 ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-    Reader::new(host, caller).check(commit, catalog, read.relation).await?;
+    Reader::new(host, caller).check_read(commit, catalog, &read).await?;
     Ok(read_unchecked(host, caller, commit, catalog, read))
 }
 
@@ -195,6 +195,15 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(host: &Host, caller: &Arc<dyn Caller>) -> Self {
         Self { host: host.clone(), caller: caller.clone() }
+    }
+
+    /// [`Self::check`] for a read, which also must use no column that upstream has dropped.
+    pub async fn check_read(&self, commit: &Commit, catalog: &Catalog, read: &Read) -> Result<()> {
+        let Read { relation, selection, columns } = read;
+        self.check(commit, catalog, *relation).await?;
+        let tested = selection.filter.iter().flat_map(|filter| filter.columns());
+        let used = columns.iter().chain(tested).copied().chain(selection.pins.iter().map(|pin| pin.column));
+        catalog.get(*relation).map_or(Ok(()), |table| table.check_followed(used))
     }
 
     /// Fails if the relation is not ready at `commit`, or if its query fails then.

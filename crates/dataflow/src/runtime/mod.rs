@@ -462,7 +462,7 @@ impl Dataflow {
                 let trails = self.views.get(&id).is_some_and(|view| view.overrun().is_some());
                 trailing.extend(trails.then(|| rows_of(id)));
                 let is_doubtful =
-                    trails || self.catalog.with_all_upstream(id).into_iter().any(|view| self.may_fail(view));
+                    trails || self.uses_dropped_column(id) || self.catalog.with_all_upstream(id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.uptime, is_doubtful }, *retention));
             }
         }
@@ -475,6 +475,12 @@ impl Dataflow {
         self.catalog.get(id).is_some_and(|table| table.source.is_some() && !table.is_ready())
             || self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank()
             || self.may_have_rejects(id)
+    }
+
+    /// Whether the relation has or uses a column that a followed database has dropped, or an enum's label that it has renamed.
+    fn uses_dropped_column(&self, id: RelationId) -> bool {
+        let Some(relation) = self.catalog.get(id) else { return false };
+        relation.check_followed(0..relation.columns.len()).is_err() || self.catalog.upstream_types(relation).is_err()
     }
 
     /// Whether its rejects make it unreadable, and this worker may have some.

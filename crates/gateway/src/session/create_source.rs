@@ -9,9 +9,11 @@
 use std::time::Duration;
 
 use seamline_connectors::{Altered, Defined};
+use seamline_core::access::Role;
 use seamline_core::binding::Binding;
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
+use seamline_core::rights::Need;
 use seamline_core::source::{Secret, rejects_of};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
@@ -134,6 +136,23 @@ impl Session {
     ) -> Result<()> {
         let Altered { command, notices } =
             interrupt.guard(seamline_connectors::alter(id, changes, catalog, &self.vault)).await?;
+        self.change_source(id, catalog, command.bound(binding), notices, interrupt).await
+    }
+
+    /// Runs an `ALTER TABLE` that has a table copied again, and returns once that is readable. An interrupt only ends the wait.
+    pub(super) async fn add_followed_columns(
+        &mut self,
+        id: RelationId,
+        command: Command,
+        catalog: &Catalog,
+        binding: Binding,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        // Upstream is asked with the stored login, about columns that an admin may have left out on purpose.
+        binding.client().map_or(Ok(()), |client| client.rights(catalog)?.require(&Need::Role(Role::Admin)))?;
+        interrupt.guard(self.cluster.await_admission()).await?;
+        let Altered { command, notices } =
+            interrupt.guard(seamline_connectors::add_columns(id, command, catalog, &self.vault)).await?;
         self.change_source(id, catalog, command.bound(binding), notices, interrupt).await
     }
 

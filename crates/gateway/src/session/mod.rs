@@ -428,6 +428,13 @@ impl Session {
             Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
                 interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
             }
+            Statement::Command(command)
+                if let Some(table) = seamline_connectors::needs_copy(&command, snapshot.catalog()) =>
+            {
+                let catalog = snapshot.catalog().clone();
+                drop(snapshot);
+                self.add_followed_columns(table, command, &catalog, binding, interrupt).await?;
+            }
             Statement::Command(command) => {
                 drop(snapshot);
                 self.command(command.bound(binding), interrupt).await?;

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is repaired. Any error or panic is reported, and the leader starts another generation.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
-use seamline_core::{Barrier, Catalog, Epoch, Result, SqlState, WorkerIndex};
+use seamline_core::catalog::Definition;
+use seamline_core::{Barrier, Catalog, Epoch, RelationId, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
 use seamline_store::Pool;
 use tokio::sync::{mpsc, watch};
@@ -50,6 +52,8 @@ pub(super) struct WorkerAssignment {
     committed: watch::Sender<Epoch>,
     /// The last epoch whose barrier changed the catalog.
     pub(super) defined: watch::Sender<Epoch>,
+    /// For each table, the last barrier that has altered its columns.
+    pub(super) columns_altered: Mutex<BTreeMap<RelationId, Epoch>>,
     pub(super) ended: CancellationToken,
 }
 
@@ -63,6 +67,7 @@ impl WorkerAssignment {
             inbox: Inbox::new(terms.epoch(), &worker.host, worker.inflow.clone(), leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
+            columns_altered: Mutex::default(),
             terms,
             me,
             leader,
@@ -92,6 +97,13 @@ impl WorkerAssignment {
     pub(super) fn queue(&self, barrier: Barrier) {
         if !barrier.definitions.is_empty() {
             self.defined.send_replace(barrier.epoch);
+        }
+        for definition in barrier.definitions.iter() {
+            match *definition {
+                Definition::SetColumns(table, ..) => _ = self.columns_altered.lock().insert(table, barrier.epoch),
+                Definition::Drop(table) => _ = self.columns_altered.lock().remove(&table),
+                _ => {}
+            }
         }
         let _ = self.barriers.send(barrier);
     }

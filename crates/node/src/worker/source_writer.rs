@@ -59,6 +59,10 @@ impl SourceWriter for AssignedWriter {
         self.worker.snapshots.commit_after(epoch).await;
     }
 
+    fn alters_columns(&self, table: RelationId, epoch: Epoch) -> bool {
+        self.assignment.columns_altered.lock().get(&table).is_some_and(|&altered| altered > epoch)
+    }
+
     fn epoch_bytes(&self) -> usize {
         self.assignment.inbox.capacity.min(MAX_BATCH_BYTES)
     }

@@ -237,7 +237,8 @@ impl Row<'_> {
         let Some(value) = &self.value else { return Ok(null_arrays) };
         let Columns { all, key, .. } = value.columns();
         let has_none = || (0..all.len()).all(|column| value.presence(column) == Presence::Missing);
-        if value.unmatched_bytes() > 0 && all.len() > key.len() && has_none() {
+        if value.unmatched_bytes() > 0 && has_none() && all.iter().filter(|it| !it.name.is_empty()).count() > key.len()
+        {
             return Err(format!(
                 "none of its fields has the name of a column. Check the table's format; or, if the names differ, {}",
                 set_option("field_aliases = 'column=field, ...'")

@@ -97,13 +97,13 @@ impl Declarations {
         let text_arrays = arrays_named(table, "text_arrays", "text", is_array_of_text)?;
         let is_array_of_integers = |ty: Type| matches!(ty.element(), Some(Type::Int | Type::BigInt));
         let integer_arrays = arrays_named(table, "integer_arrays", "int or bigint", is_array_of_integers)?;
-        let declared = |column| Declared {
+        let declared = |column: usize| Declared {
             timestamp_unit: units.get(column),
             interval_unit: units.named(Some(column)).last(),
             decimal_mode: decimals.get(column),
             binary_mode: binaries.get(column),
             aliases: aliases.named(Some(column)).collect(),
-            is_ignored: ignored.contains(&column),
+            is_ignored: ignored.contains(&column) || table.columns[column].name.is_empty(),
             has_placeholder: text_arrays.contains(&column) || integer_arrays.contains(&column),
         };
         let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
@@ -167,15 +167,21 @@ fn items<'a>(table: &'a Relation, name: &str) -> impl Iterator<Item = &'a str> +
     option(table, name).unwrap_or_default().split(',').map(str::trim).filter(|item| !item.is_empty())
 }
 
+/// An option may outlast its column. It then applies to some dropped column, which changes nothing.
 fn column_named(table: &Relation, option: &str, name: &str) -> Result<usize> {
-    let column = table.columns.iter().position(|column| column.name == name);
+    let is_dropped = table.evolution.dropped_names.iter().any(|dropped| dropped == name);
+    let column = table.position(name).or(table.columns.iter().position(|column| is_dropped && column.name.is_empty()));
     column.ok_or_else(|| invalid(format!("the option \"{option}\" names \"{name}\", which is no column of the table")))
 }
 
 /// The columns that an option lists, which must be arrays of these `elements`.
 fn arrays_named(table: &Relation, option: &str, elements: &str, fits: fn(Type) -> bool) -> Result<Vec<usize>> {
     let columns = items(table, option).map(|name| column_named(table, option, name)).collect::<Result<Vec<_>>>()?;
-    match columns.iter().all(|&column| fits(Type::of(&table.columns[column]))) {
+    match columns
+        .iter()
+        .map(|&index| &table.columns[index])
+        .all(|column| column.name.is_empty() || fits(Type::of(column)))
+    {
         true => Ok(columns),
         false => Err(invalid(format!("the option \"{option}\" names a column that is no array of {elements}"))),
     }
