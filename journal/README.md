@@ -111,6 +111,9 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [kafka-order](kafka-order.md) | The order between a topic's partitions |
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
+| [binary-formats](binary-formats.md) | Avro and Protobuf, by way of JSON |
+| [source-columns](source-columns.md) | Adding and dropping the columns of a table with a source |
+| [publications](publications.md) | Following a publication that others own, and a failover |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |

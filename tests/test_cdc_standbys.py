@@ -1,8 +1,10 @@
 """Seamline neither follows a standby, nor counts as the synchronous standby of a database that it follows."""
 
 import contextlib
+import copy
 import time
 
+import psycopg
 import pytest
 
 from harness import Upstream, in_background, patiently, refused, until
@@ -124,3 +126,63 @@ def test_a_table_waits_while_its_server_is_a_standby(upstream, cluster):
     upstream.sql("INSERT INTO t VALUES (2)")
     agree(cluster, upstream, "SELECT id FROM t")
     assert cluster.value("SELECT * FROM v") == 2
+
+
+def needs_version_17(upstream):
+    if upstream.sql("SELECT current_setting('server_version_num')::int < 170000") == [(True,)]:
+        pytest.skip("set POSTGRES_BIN to the programs of PostgreSQL 17 or later")
+
+
+@pytest.mark.parametrize("setting", ["idle_session_timeout", "transaction_timeout"])
+def test_a_copy_outlasts_the_timeouts_of_its_user(upstream, cluster, setting):
+    if setting == "transaction_timeout":
+        needs_version_17(upstream)
+    upstream.administer(f"ALTER ROLE app SET {setting} = '500ms'")
+    cluster.sql(f"CREATE TABLE first {upstream.source('t')}")
+    with upstream.superuser() as superuser, superuser.transaction():
+        superuser.execute("INSERT INTO t VALUES (2)")
+        creating = in_background(cluster.sql, f"CREATE TABLE t {upstream.source('t')}")
+        time.sleep(2)
+    creating.result()
+    assert "due to" not in (upstream.folder / "log").read_text().replace("due to administrator", "")
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("is_ahead", [False, True])
+def test_tables_go_on_after_a_failover_and_are_copied_only_if_they_were_ahead(stack, upstream, cluster, is_ahead):
+    needs_version_17(upstream)
+    standby = Standby(upstream)
+    upstream.settings += ["--hot_standby_feedback=on"]
+    standby.start()
+    stack.callback(lambda: standby.stop())
+    promoted = copy.copy(upstream)
+    promoted.port, promoted.url = standby.port, standby.url
+    until(
+        lambda: upstream.sql("SELECT 1 FROM pg_replication_slots WHERE xmin IS NOT NULL"), "the standby gives feedback"
+    )
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT sum(id) FROM t")
+    upstream.sql("CREATE VIEW v AS SELECT sum(id) FROM t; INSERT INTO t VALUES (2)")
+    agree(cluster, upstream, "SELECT * FROM v")
+    synced = "SELECT 1 FROM pg_replication_slots, t WHERE synced AND NOT temporary AND id = 2"
+    with promoted.superuser() as superuser:
+
+        def is_synced():
+            upstream.administer("SELECT pg_log_standby_snapshot()")
+            with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):  # The standby is behind the slot.
+                superuser.execute("SELECT pg_sync_replication_slots()")
+            return superuser.execute(synced).fetchall()
+
+        until(is_synced, "the standby has the slot")
+    if is_ahead:
+        standby.stop()
+        upstream.sql("INSERT INTO t VALUES (40)")
+        agree(cluster, upstream, "SELECT * FROM v")
+    upstream.crash()
+    if is_ahead:
+        standby.start()
+    standby.promote()
+    promoted.sql("INSERT INTO t VALUES (500)")
+    cluster.sql(f"ALTER TABLE t SET (url = '{standby.url}')")
+    promoted.sql("INSERT INTO unfollowed SELECT generate_series(1, 10000); INSERT INTO t VALUES (6000)")
+    agree(cluster, promoted, "SELECT * FROM t", "SELECT * FROM v")
+    assert bool(cluster.logged("copied again")) == is_ahead

@@ -18,9 +18,9 @@ from .waiting import until
 
 
 def program(name):
-    """The path of one of PostgreSQL's programs, which Debian keeps off the PATH."""
+    """One of PostgreSQL's programs, which Debian keeps off the PATH. `POSTGRES_BIN` names another folder."""
     folders = ["/usr/lib/postgresql/15/bin", *glob.glob("/usr/lib/postgresql/*/bin"), os.environ["PATH"]]
-    path = shutil.which(name, path=os.pathsep.join(folders))
+    path = shutil.which(name, path=os.environ.get("POSTGRES_BIN") or os.pathsep.join(folders))
     assert path, f"the tests need PostgreSQL's `{name}`"
     return path
 

@@ -44,7 +44,8 @@ impl Change {
         }
         let secrets = password.map(|password| ("password", password));
         let mut options = Options::changed(&source, secrets, changes, |name| !CHANGEABLE.contains(&name))?;
-        let (database, _) = (Database::new(&mut options)?, options.required("table")?);
+        let (mut database, _) = (Database::new(&mut options)?, options.required("table")?);
+        database.publication = source.option("publication").map(String::from);
         source.options.retain(|(name, _)| name != "connector" && !CHANGEABLE.contains(&&**name));
         source.options.splice(..0, options.into_shown());
 

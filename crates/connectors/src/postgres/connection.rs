@@ -54,6 +54,10 @@ const SETTINGS: [(&str, &str); 17] = [
     ("default_transaction_isolation", "read committed"),
 ];
 
+/// An older server would refuse a login that named these.
+const LIFT_NEWER_TIMEOUTS: &str = "SELECT set_config(name, '0', false)
+    FROM unnest(ARRAY['transaction_timeout', 'idle_session_timeout']) name WHERE current_setting(name, true) <> '0'";
+
 /// What a connection is for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -79,7 +83,7 @@ impl Connection {
         let opening = async {
             let mut connection = Self::dial(database).await?;
             connection.log_in(database, purpose).await?;
-            connection.query(&format!("SET {SAFE_PATH}")).await.map(|_| connection)
+            connection.query(&format!("SET {SAFE_PATH}; {LIFT_NEWER_TIMEOUTS}")).await.map(|_| connection)
         };
         within(LOGIN_TIMEOUT, opening).await
     }

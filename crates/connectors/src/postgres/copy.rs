@@ -32,6 +32,7 @@ use super::log::Misfit;
 use super::mirror::Mirror;
 use super::path::on_trusted_path;
 use super::position::{HistoryToken, LsnWithToken};
+use super::publication::Publication;
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::shape::Shape;
@@ -99,7 +100,11 @@ impl TableCopy<'_> {
         } else if let Err(reason) = link.for_copy(&shape) {
             return Ok(Some(Misfit::stop(target.table, reason)));
         }
-        slot::publish(&mut catalog, self.slot, &shape).await?;
+        if self.publication().is_own {
+            slot::publish(&mut catalog, self.slot, &shape).await?;
+        } else if !self.publication().has(&shape) {
+            return Ok(Some(Misfit::stop(target.table, format!("{} is no longer published", shape.name))));
+        }
         let reason = target.relation.source.as_ref().and_then(|source| source.state.recopy_reason());
         let difference = match reason {
             Some(_) => Some(Difference::from_stored(target, &*job.settled().await?, job, self.scratch).await?),
@@ -121,6 +126,10 @@ impl TableCopy<'_> {
             job.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
         }
         Ok(None)
+    }
+
+    fn publication(&self) -> Publication<'_> {
+        Publication::of(self.database, self.slot)
     }
 
     async fn export_snapshot(&self) -> Result<(Connection, Exported)> {
@@ -151,7 +160,7 @@ impl TableCopy<'_> {
         difference: Option<Difference>,
     ) -> Result<(Progress, Option<Lsn>)> {
         let mut reader = self.reader(snapshot).await?;
-        let shape = self.shape(&mut reader).await?.filter(|shape| shape.publications.contains_key(self.slot));
+        let shape = self.shape(&mut reader).await?.filter(|shape| self.publication().has(shape));
         let link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
         let mut mirror = Mirror::new(self.target.clone(), &link, Rejects::new(self.target));
         mirror.truncate();

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use super::connection::{Connection, Purpose, Reader, Writer, within};
 use super::encoding::Encoding;
 use super::log::{Log, Misfit};
+use super::publication::Publication;
 use super::settings::Database;
 use super::slot;
 use super::spool::Spool;
@@ -71,8 +72,10 @@ impl Follow<'_, '_> {
         let mut connection = Connection::open(database, Purpose::Replication).await?;
         connection.query(&format!("SET application_name = {name}")).await?;
         let encoding = Encoding::take_over(&mut connection).await?;
-        let (name, publication) = (escape_identifier(slot), escape_literal(slot));
-        let options = format!("proto_version '1', publication_names {publication}");
+        // A command of replication has no escapes with backslashes.
+        let publication = escape_identifier(Publication::of(database, slot).name).replace('\'', "''");
+        let name = escape_identifier(slot);
+        let options = format!("proto_version '1', publication_names '{publication}'");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {:X}/{:X} ({options})", from >> 32, from as u32);
         connection.query(&start).await.map(|_| (connection, encoding))
     }

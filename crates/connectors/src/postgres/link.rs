@@ -57,9 +57,6 @@ impl Link {
     pub fn new(table: &mut Relation, shape: &Shape, in_c: bool) -> Result<(Self, Vec<String>), Reason> {
         let (name, mut notices) = (&shape.name, Vec::new());
         shape.check_followable()?;
-        if !shape.is_owned {
-            return Err(format!("only the owner of {name} may publish it"));
-        }
         let is_listed = !table.columns.is_empty();
         if !is_listed {
             let (generated, logged): (Vec<_>, Vec<_>) = shape.columns.iter().partition(|column| column.is_generated);

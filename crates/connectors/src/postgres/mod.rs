@@ -22,6 +22,7 @@ mod mirror;
 mod names;
 mod path;
 mod position;
+mod publication;
 mod rejects;
 mod scratch;
 mod session;
@@ -60,7 +61,8 @@ pub const CONNECTOR: &str = "postgres";
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
-    let (database, name) = (Database::new(&mut options)?, options.required("table")?);
+    let (mut database, name) = (Database::new(&mut options)?, options.required("table")?);
+    database.publication = options.text("publication");
     // `collation = 'C'` lets queries sort and change the case of text that would otherwise get `0A000`; the gain was
     // not measured. Off because their answers can then differ from upstream's. Turn it on if the order of bytes will
     // do. See journal/upstream-schemas.md and journal/bugs/default-collation-upstream.md.
@@ -134,7 +136,7 @@ async fn link_and_shape(table: &Relation, catalog: &Catalog, vault: &Vault) -> R
     Ok((link, shape))
 }
 
-/// The table upstream that has this name, or else the one with the `former` OID.
+/// The table upstream that has this name, or else the one with the `former` OID. Fails unless this user can follow it.
 async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> {
     let mut has_connected = false;
     let look = async {
@@ -147,12 +149,14 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         }
         let named = format!("SELECT pg_catalog.to_regclass({})::pg_catalog.oid", escape_literal(name));
         let oid = connection.query(&path::on_users_path(&named)).await?.concat().concat().parse().unwrap_or(former);
-        slot::shapes(&mut connection, &oid.to_string()).await
+        let shape = slot::shapes(&mut connection, &oid.to_string()).await?.pop();
+        let shape = shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))?;
+        shape.check_followable().map_err(invalid)?;
+        publication::check_usable(&mut connection, database, &shape).await.map(|()| shape)
     };
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
-    let mut shapes = within(TIMEOUT, look).await.map_err(|error| {
+    within(TIMEOUT, look).await.map_err(|error| {
         let was_interrupted = error.state == SqlState::new("57P01") || has_connected && error.state == DOWN;
         if was_interrupted { DOWN.error(error.message) } else { invalid(error.message) }
-    })?;
-    shapes.pop().ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))
+    })
 }

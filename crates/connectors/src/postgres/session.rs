@@ -23,6 +23,7 @@ use super::link::Link;
 use super::log::{Evidence, Log, Misfit, Remedy};
 use super::mirror::Mirror;
 use super::position::{DIVERGED, LsnWithToken, PRODUCER};
+use super::publication::Publication;
 use super::rejects::Rejects;
 use super::settings::Database;
 use super::slot::{self, Keeper, Reader};
@@ -188,6 +189,10 @@ impl<'a> Session<'a> {
         Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
 
+    fn publication(&self) -> Publication<'_> {
+        Publication::of(&self.database, self.slot)
+    }
+
     fn copied(&self) -> impl Iterator<Item = (&Table, LsnWithToken)> {
         self.tables.iter().filter_map(|table| Some((table, table.position?)))
     }
@@ -201,7 +206,7 @@ impl<'a> Session<'a> {
         if self.copied().next().is_none() {
             keeper.remove().await?;
             if !self.tables.is_empty() {
-                keeper.create().await?;
+                keeper.create(self.publication()).await?;
             }
             return Ok(Vec::new());
         }
@@ -223,9 +228,10 @@ impl<'a> Session<'a> {
         {
             return Ok(misfits);
         }
+        within(CHECK_TIMEOUT, keeper.allow_failover(&self.database)).await?;
         let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
         let start = within(CHECK_TIMEOUT, keeper.position()).await?.unwrap_or_default();
-        let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
+        let mut validator = Validator::new(self.job, keeper, self.publication(), links).await?;
         let misfits = validator.check(&Evidence::default()).await?;
         if !misfits.is_empty() {
             return Ok(misfits);

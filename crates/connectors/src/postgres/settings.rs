@@ -58,6 +58,9 @@ pub struct Database {
     pub password: String,
     /// What each of those who share the connections asks. A connection meets all of it.
     pub tls: BTreeSet<Tls>,
+    /// For a slot, the existing publication that it reads, unless it has its own.
+    #[serde(default)]
+    pub publication: Option<String>,
 }
 
 impl Database {
@@ -86,6 +89,7 @@ impl Database {
             user,
             password: password.unwrap_or_default(),
             tls: [Tls::new(&url, ssl_ca)?].into(),
+            publication: None,
         })
     }
 
@@ -99,8 +103,9 @@ impl Database {
         !self.password.is_empty()
     }
 
-    /// Tables for which this is the same share a slot.
+    /// Tables for which this is the same share a slot. A slot's log can't be read with a publication that is newer than it.
     pub fn identity(&self) -> String {
-        format!("{}@{}:{}/{}", self.user, self.host, self.port, self.name)
+        let publication = self.publication.as_ref().map(|name| format!("?publication={name}")).unwrap_or_default();
+        format!("{}@{}:{}/{}{publication}", self.user, self.host, self.port, self.name)
     }
 }

@@ -51,6 +51,12 @@ pub struct Shape {
     pub key: BTreeSet<String>,
     /// The publications that have all of it, each with a version that changes if it is altered, or the table added anew.
     pub publications: BTreeMap<String, String>,
+    /// Those of them that have it with its schema or its database.
+    #[serde(default)]
+    pub unlisted_in: BTreeSet<String>,
+    /// Those of them that send a partition's changes as its root's.
+    #[serde(default)]
+    pub via_root_in: BTreeSet<String>,
     pub columns: Vec<Column>,
 }
 
@@ -146,10 +152,18 @@ impl Shape {
     /// The partitions that may have been unlogged for a while. The only trace of that is a rewrite by `ALTER TABLE`.
     pub fn perhaps_unlogged_since(&self, then: &Self) -> impl Iterator<Item = (u32, &Member)> {
         let is_suspect = |(oid, leaf): &(u32, &Member)| match then.members.get(oid) {
-            Some(before) => leaf.file != before.file && (leaf.toast.is_none() || leaf.toast != before.toast),
+            Some(before) => leaf.is_rewritten_since(before),
             None => leaf.file != *oid,
         };
         self.leaves().filter(|_| self.is_partitioned()).filter(is_suspect)
+    }
+
+    /// Whether `ALTER TABLE` may have rewritten the table itself.
+    pub fn is_rewritten_since(&self, then: &Self) -> bool {
+        self.members
+            .get(&self.oid)
+            .zip(then.members.get(&self.oid))
+            .is_some_and(|(now, then)| now.is_rewritten_since(then))
     }
 
     /// The names of the columns in a member's rows in the log.
@@ -212,6 +226,12 @@ impl Shape {
         } else {
             Ok(())
         }
+    }
+}
+
+impl Member {
+    fn is_rewritten_since(&self, then: &Self) -> bool {
+        self.file != then.file && (self.toast.is_none() || self.toast != then.toast)
     }
 }
 

@@ -29,10 +29,9 @@ SELECT json_build_object(
         WHERE attrelid = ANY(family.oids) AND m.relkind = 'r' AND atthasmissing) END,
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
-    'publications', (
-        SELECT coalesce(json_object_agg(p.pubname, concat(p.xmin, ':', r.oid)), '{}')
-        FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid
-            AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NULL),
+    'publications', coalesce(published.versions, '{}'),
+    'unlisted_in', coalesce(published.unlisted, '{}'),
+    'via_root_in', coalesce(published.via_root, '{}'),
     'columns', ARRAY(
         SELECT json_build_object(
             'name', a.attname,
@@ -149,6 +148,27 @@ CROSS JOIN LATERAL (
     CROSS JOIN LATERAL (
         SELECT id <> 0 AND ((id - txid_snapshot_xmax(now)) & 2147483648 = 0 OR id IN (SELECT txid_snapshot_xip(now) & 4294967295))
         FROM (SELECT m.xmax::text::int8, txid_current_snapshot()) seen(id, now)) writer(is_running)) family
+CROSS JOIN LATERAL (
+    SELECT json_object_agg(pubname, concat(p.xmin, ':', coalesce(r.oid::text, in_schema.version))),
+        array_agg(pubname) FILTER (WHERE r.oid IS NULL), array_agg(pubname) FILTER (WHERE via.is_root)
+    FROM pg_publication p
+    LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
+    CROSS JOIN LATERAL (SELECT (to_jsonb(p) ->> 'pubviaroot' = 'true') IS TRUE) via(is_root)
+    -- Through pg_depend, as pg_publication_namespace is new in 15. The table's own row there changes when it moves.
+    CROSS JOIN LATERAL (
+        SELECT min(concat(entry.objid, ':', own.xmin)) FROM pg_depend entry
+        JOIN pg_depend listed USING (classid, objid)
+        JOIN pg_depend own ON (own.refclassid, own.refobjid) = (listed.refclassid, listed.refobjid)
+        WHERE entry.refclassid = 'pg_publication'::regclass AND entry.refobjid = p.oid
+            AND own.classid = 'pg_class'::regclass AND own.objid = c.oid AND own.refclassid = 'pg_namespace'::regclass
+        ) in_schema(version)
+    WHERE pubinsert AND pubupdate AND pubdelete AND pubtruncate
+        AND (puballtables OR r.oid IS NOT NULL OR in_schema.version IS NOT NULL)
+        AND NOT (via.is_root AND (c.relkind = 'p' OR c.relispartition))
+        AND NOT EXISTS (
+            SELECT FROM pg_publication_rel part WHERE part.prpubid = p.oid AND part.prrelid = ANY(family.oids)
+                AND coalesce(to_jsonb(part) ->> 'prqual', to_jsonb(part) ->> 'prattrs') IS NOT NULL)
+    ) published(versions, unlisted, via_root)
 LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
     AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 WHERE c.oid IN ($OIDS)

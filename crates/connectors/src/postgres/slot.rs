@@ -1,4 +1,4 @@
-//! What Seamline keeps in a database: one slot, and one publication of the same name.
+//! What Seamline keeps in a database: one slot, and one publication of the same name, unless the user has named another.
 //!
 //! They are changed only over the connection that holds an advisory lock, which a newer session takes by ending the
 //! older one's connection. A session looks at the cluster only once it has the lock. So a worker that was paused, and
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Purpose};
 use super::position::Server;
+use super::publication::Publication;
 use super::settings::Database;
 use super::shape::Shape;
 use super::wire::{self, Lsn, violation};
@@ -152,15 +153,30 @@ impl Keeper {
     }
 
     /// The publication comes first, as the slot's log can't be read from a time before it.
-    pub async fn create(&mut self) -> Result<()> {
-        self.connection.query(&format!("CREATE PUBLICATION {}", self.identifier)).await?;
+    pub async fn create(&mut self, publication: Publication<'_>) -> Result<()> {
+        if publication.is_own {
+            self.connection.query(&format!("CREATE PUBLICATION {}", self.identifier)).await?;
+        }
         let slot = format!("SELECT pg_create_logical_replication_slot({}, 'pgoutput')", self.literal);
         self.connection.query(&slot).await.map(drop)
     }
 
-    /// The tables that are published, with all their changes; and the end of the log at the snapshot that they are read in.
-    pub async fn published(&mut self) -> Result<(Vec<Shape>, Lsn)> {
-        let shapes = Shape::query(&published(&self.literal));
+    /// Has standbys keep a copy of the slot, which must not be in use, so that it outlasts a failover. That takes PostgreSQL 17.
+    pub async fn allow_failover(&mut self, database: &Database) -> Result<()> {
+        let flag = format!(
+            "SELECT to_jsonb(it) ->> 'failover' FROM pg_replication_slots it WHERE slot_name = {}",
+            self.literal
+        );
+        if self.connection.column(&flag).await? == ["false"] {
+            let alter = format!("ALTER_REPLICATION_SLOT {} (FAILOVER true)", self.identifier);
+            Connection::open(database, Purpose::Replication).await?.query(&alter).await?;
+        }
+        Ok(())
+    }
+
+    /// The tables whose OIDs this SQL lists, and the end of the log at the snapshot that they are read in.
+    pub async fn shapes_with_log_end(&mut self, oids: &str) -> Result<(Vec<Shape>, Lsn)> {
+        let shapes = Shape::query(oids);
         // The join's outer side runs first.
         let sql = format!("SELECT * FROM pg_current_wal_insert_lsn() log_end LEFT JOIN ({shapes}) shapes ON true");
         let rows = self.connection.query(&sql).await?;
@@ -172,7 +188,11 @@ impl Keeper {
     /// Takes all other tables than these out of the publication, but for those that are locked. Returns whether none was.
     pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<bool> {
         let mut is_done = true;
-        for other in self.published().await?.0.iter().filter(|shape| !oids.contains(&shape.oid)) {
+        for other in shapes(&mut self.connection, &published(&self.literal))
+            .await?
+            .iter()
+            .filter(|shape| !oids.contains(&shape.oid))
+        {
             let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {}", self.identifier, other.name);
             is_done &= self.connection.run_unless_locked(&sql, UNPUBLISH_WAIT).await?;
         }

@@ -19,6 +19,7 @@ use super::boundary::{self, Boundary, Pace};
 use super::connection::within;
 use super::link::Link;
 use super::log::{Evidence, Misfit};
+use super::publication::Publication;
 use super::shape::Shape;
 use super::slot::Keeper;
 use super::standby::check_synchronous_names;
@@ -54,13 +55,15 @@ const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
         UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
         UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
         UNION ALL SELECT 'p', xmin FROM pg_publication
+        UNION ALL SELECT 'd', xmin FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
+        UNION ALL SELECT 'n', xmin FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY($1)
         UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
 
 /// The checks of one session.
 pub struct Validator<'a> {
     job: &'a Job,
     keeper: &'a mut Keeper,
-    slot: &'a str,
+    publication: Publication<'a>,
     /// Of the tables that have been copied, as they are committed.
     links: BTreeMap<RelationId, Link>,
     /// The digest at the last check that all links passed.
@@ -82,12 +85,20 @@ impl<'a> Validator<'a> {
     pub async fn new(
         job: &'a Job,
         keeper: &'a mut Keeper,
-        slot: &'a str,
+        publication: Publication<'a>,
         links: BTreeMap<RelationId, Link>,
     ) -> Result<Self> {
         let prepare = format!("{PREPARE_COMMITTING}; {PREPARE_DIGEST}; {}", boundary::PREPARE);
         within(TIMEOUT, keeper.connection().query(&prepare)).await?;
-        Ok(Self { job, keeper, slot, links, valid_digest: None, boundaries: BTreeMap::new(), pace: Pace::default() })
+        Ok(Self {
+            job,
+            keeper,
+            publication,
+            links,
+            valid_digest: None,
+            boundaries: BTreeMap::new(),
+            pace: Pace::default(),
+        })
     }
 
     pub fn keeper(&mut self) -> &mut Keeper {
@@ -178,7 +189,8 @@ impl<'a> Validator<'a> {
         if self.valid_digest.as_ref() == Some(&digest) {
             return Ok(None);
         }
-        let (shapes, log_end) = within(TIMEOUT, self.keeper.published()).await?;
+        let oids = format!("SELECT unnest({}::oid[])", array(self.links.values().map(|link| &link.shape.oid)));
+        let (shapes, log_end) = within(TIMEOUT, self.keeper.shapes_with_log_end(&oids)).await?;
         Ok(Some(Changed { digest, shapes, log_end }))
     }
 
@@ -223,7 +235,7 @@ impl<'a> Validator<'a> {
         let Changed { digest, shapes, log_end } = changed;
         let (mut misfits, mut moved) = (Vec::new(), Vec::new());
         for (&table, link) in &self.links {
-            match successor(self.job, table, link, &shapes, self.slot) {
+            match successor(self.job, table, link, &shapes, self.publication) {
                 Ok(next) if next.shape == link.shape => {}
                 Ok(next) => {
                     let log_start = within(TIMEOUT, self.keeper.position()).await?.unwrap_or_default();
@@ -243,18 +255,22 @@ impl<'a> Validator<'a> {
     }
 }
 
-/// The link that follows `link`, given the `shapes` of all that `publication` has now.
-fn successor(job: &Job, table: RelationId, link: &Link, shapes: &[Shape], publication: &str) -> Result<Link, Misfit> {
+/// The link that follows `link`, given the `shapes` that the followed tables have now.
+fn successor(
+    job: &Job,
+    table: RelationId,
+    link: &Link,
+    shapes: &[Shape],
+    publication: Publication,
+) -> Result<Link, Misfit> {
     let (then, stop) = (&link.shape, |reason| Misfit::stop(table, reason));
-    let now = shapes.iter().find(|shape| shape.oid == then.oid);
+    let now = shapes.iter().find(|shape| shape.oid == then.oid && publication.has(shape));
     let now = now.ok_or_else(|| stop(format!("{} has been dropped, or is no longer published", then.name)))?;
     if let Some(noted) = job.bound_table(table).and_then(|relation| link.noting_drops(&relation, now)) {
         return Err(Misfit::relink(table, noted));
     }
     let next = link.for_copy(now).map_err(stop)?;
-    if now.publications.get(publication) != then.publications.get(publication) {
-        return Err(stop(format!("the publication {publication} was altered, and may lack changes to {}", now.name)));
-    }
+    publication.check_unbroken(table, then, now)?;
     link.check_rows_unchanged(&next).map(|()| next).map_err(|reason| Misfit::recopy(table, reason))
 }
 
