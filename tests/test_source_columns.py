@@ -88,6 +88,10 @@ def test_a_column_that_is_dropped_upstream_harms_only_what_uses_it(stack, cluste
         with refused("55000", "dropped upstream"):
             cluster.sql("SET statement_timeout = '20s'", statement)
 
+    joined = "VIEW joined AS SELECT a.id, b.n FROM t a JOIN t b ON a.n = b.id AND a.big = b.big"
+    upstream.sql(f"CREATE {joined}")
+    cluster.sql(f"CREATE MATERIALIZED {joined}", "CREATE INDEX ON t (id, n)")
+    agree(cluster, upstream, "SELECT * FROM joined")
     cluster.kill()
     cluster.start()
     upstream.sql("UPDATE t SET n = -n")

@@ -94,6 +94,7 @@ fn check_source_allows(table: &Relation, change: &ColumnChange) -> Result<()> {
     let Some(source) = &table.source else { return Ok(()) };
     let awaits_copy = matches!(source.state, SourceState::Recopying { has_copy: false, .. });
     let reason = match change {
+        ColumnChange::Add { column, .. } if let Err(taken) = check_free(table, &column.name) => return Err(taken),
         ColumnChange::Add { column, .. } if column.default.is_some() => {
             "a column of a table with a source can't have a DEFAULT"
         }

@@ -464,6 +464,7 @@ fn rename_relation(catalog: &Catalog, id: RelationId, relation: &Relation, to: S
 }
 
 fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
+    catalog.upstream_types(&relation)?;
     if let Err(taken) = check_free(catalog, &relation.name) {
         let is_skipped = if_not_exists && taken.state == SqlState::DUPLICATE_RELATION;
         return if is_skipped { Ok(skipped(&taken.message)) } else { Err(taken) };

@@ -461,8 +461,9 @@ impl Dataflow {
             {
                 let trails = self.views.get(&id).is_some_and(|view| view.overrun().is_some());
                 trailing.extend(trails.then(|| rows_of(id)));
-                let is_doubtful =
-                    trails || self.uses_dropped_column(id) || self.catalog.with_all_upstream(id).into_iter().any(|view| self.may_fail(view));
+                let is_doubtful = trails
+                    || self.uses_dropped_column(id)
+                    || self.catalog.with_all_upstream(id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.uptime, is_doubtful }, *retention));
             }
         }
