@@ -11,7 +11,7 @@ import urllib.error
 import urllib.request
 
 import pytest
-from harness import PATIENCE_S, Upstream, in_background, until
+from harness import Upstream, PATIENCE_S, Upstream, in_background, until
 from harness.cluster import BINARY
 from harness.kafka import Mock
 from harness.keys import Keys
@@ -180,6 +180,49 @@ def test_a_view_that_its_source_makes_unreadable_shows_everywhere(cluster, page)
             assert [line.split()[0] for line in status_lines(cluster) if saying in line][-2:] == ["v", "w"]
             assert metrics(cluster.workers[0])["seamline_unreadable", "w"] == 1
             expect(page.locator("#graph g.bad title").last).to_have_text("w: materialized view, unreadable")
+
+
+def test_the_lag_of_sources_and_sinks_grows_while_they_are_held_up_and_falls_again(mock, stack, cluster, page):
+    database = stack.enter_context(Upstream())
+    database.sql("CREATE TABLE followed (id int PRIMARY KEY)")
+    mock.create("in", 2)
+    mock.create("out", 1)
+    cluster.sql(
+        f"CREATE TABLE fed (id int) {mock.source('in')}",
+        f"CREATE TABLE followed {database.source('followed')}",
+        f"CREATE SINK to_topic FROM fed {mock.source('out', primary_key='id')}",
+        f"CREATE SINK to_table FROM fed {database.source('received')}",
+    )
+    query = "SELECT table_name, lag_seconds FROM seamline.sources UNION ALL SELECT name, lag_seconds FROM seamline.sinks"
+
+    def await_behind(*names):
+        is_so = lambda lags: len(lags) == 4 and all(lag is not None and (lag > 4) == (name in names) for name, lag in lags)  # noqa: E731
+        until(lambda: is_so(cluster.sql(query)), f"just {names} are behind")
+
+    def await_messages(count):
+        until(lambda: metrics(cluster.workers[1]).get(("seamline_source_lag_messages", "fed")) == count, f"{count} are left")
+
+    await_behind()
+    with cluster.commits_held():
+        database.sql("INSERT INTO followed VALUES (1)")
+        for partition in range(2):
+            mock.send("in", [{"id": 2 * n + partition} for n in range(50)], partition)
+        await_messages(100)
+        until(lambda: cluster.value("SELECT min(lag_seconds) > 4 FROM seamline.sources"), "both sources are behind")
+    await_messages(0)
+    await_behind()
+
+    for broker in 1, 2, 3:
+        mock.set_up(broker, False)
+    await_behind("fed", "to_topic")
+    seen = until(lambda: (seen := metrics(cluster.workers[0])).get(("seamline_sinks_down",)) and seen, "a sink is down")
+    assert seen["seamline_source_lag_seconds", "fed"] > 4 < seen["seamline_sink_lag_seconds", "to_topic"]
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#connectors tbody tr")).to_have_count(4)
+    expect(page.locator("#connectors tr", has_text="to_topic")).to_contain_text(re.compile(r"to kafkadown[\d.]+ (s|min)"))
+    for broker in 1, 2, 3:
+        mock.set_up(broker, True)
+    await_behind()
 
 
 def test_the_console_stays_small_with_900_views(launch, page):

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::{Acknowledgement, Command, Read, Snapshot};
+use seamline_core::cluster::{Acknowledgement, Command, Lag, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::source::{Secret, SourceState, UpstreamTypes};
@@ -25,6 +25,8 @@ use crate::vault::Vault;
 pub const DOWN: SqlState = SqlState::new("08006");
 
 pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The least time between two reports of a relation's lag.
+const LAG_REPORT_PAUSE: Duration = Duration::from_millis(400);
 
 /// One source's work on one worker, in one generation.
 pub struct Job {
@@ -34,11 +36,14 @@ pub struct Job {
     bound_to: Mutex<Arc<Catalog>>,
     last: Mutex<Option<Shared<Acknowledgement>>>,
     troubles: Mutex<BTreeMap<RelationId, String>>,
+    /// For each relation whose lag it reports: as of when that is complete, and when the next report may be made.
+    lags: Mutex<BTreeMap<RelationId, (Instant, Instant)>>,
 }
 
 impl Job {
     pub fn new(source_writer: Arc<dyn SourceWriter>, vault: Vault) -> Self {
-        Self { source_writer, vault, bound_to: Mutex::default(), last: Mutex::default(), troubles: Mutex::default() }
+        let (bound_to, last, troubles, lags) = Default::default();
+        Self { source_writer, vault, bound_to, last, troubles, lags }
     }
 
     pub async fn admit(&self, batch: Batch) -> Result<Shared<Acknowledgement>> {
@@ -77,7 +82,29 @@ impl Job {
             (None, _) => tracing::info!(table = table.0, "a source is up again"),
             (Some(_), Some(_)) => {}
         }
+        if trouble.is_some() && !self.lags.lock().contains_key(&table) {
+            self.report_lag(table, None, None);
+        }
         self.source_writer.report(table, trouble);
+    }
+
+    /// Says that a source or a sink has all that there was at some time, and lacks so many `messages`. Until such a time is known,
+    /// its lag counts from the first call.
+    pub fn report_lag(&self, relation: RelationId, complete_at: Option<Instant>, messages: Option<u64>) {
+        let (now, mut lags) = (Instant::now(), self.lags.lock());
+        let (since, due) = lags.entry(relation).or_insert((now, now));
+        *since = complete_at.unwrap_or(*since);
+        if now >= *due {
+            *due = now + LAG_REPORT_PAUSE;
+            self.source_writer.report_lag(relation, Some(Lag { age: now - *since, messages }));
+        }
+    }
+
+    /// Says that this worker has no part in a relation's lag.
+    pub fn withdraw_lag(&self, relation: RelationId) {
+        if self.lags.lock().remove(&relation).is_some() {
+            self.source_writer.report_lag(relation, None);
+        }
     }
 
     /// Puts a table in a state in which it is unreadable, and returns once that is committed.
@@ -118,6 +145,7 @@ impl Job {
 impl Drop for Job {
     fn drop(&mut self) {
         self.troubles.get_mut().keys().for_each(|&table| self.source_writer.report(table, None));
+        self.lags.get_mut().keys().for_each(|&relation| self.source_writer.report_lag(relation, None));
     }
 }
 

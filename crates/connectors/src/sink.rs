@@ -3,7 +3,7 @@
 //! The cluster waits for no sink. It retains a relation's changes for a while, and a sink that has missed more starts from all rows.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::BoxStream;
 use seamline_core::catalog::Relation;
@@ -45,15 +45,17 @@ pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
             SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew")
         );
     }
+    job.report_lag(id, None, None);
     // Before the destination is tried, so that the changes are kept while it is down.
     let mut destination = connect(sink, retained(cluster, id).await?).await?;
     loop {
         destination.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.
-        let snapshot = retained(cluster, id).await?;
+        let (began, snapshot) = (Instant::now(), retained(cluster, id).await?);
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
         if destination.advance(&snapshot, &sink).await? {
             job.report(id, None);
+            job.report_lag(id, Some(began), None);
         }
         let epoch = snapshot.epoch();
         drop(snapshot);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use seamline_core::cluster::{Command, Outcome, Status};
+use seamline_core::cluster::{Command, Lag, Outcome, Status};
 use seamline_core::{
     Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorkers, ObjectName,
     Ownership, Pace, Partition, PeerAddress, RelationId, Result, Upload,
@@ -219,6 +219,8 @@ pub enum Progress {
     Impasse(Option<RelationId>, Error),
     /// It can't go on, for this reason.
     Failed(String),
+    /// How far its part of this source or sink is behind, or that it has no part.
+    Lag(RelationId, Option<Lag>),
 }
 
 /// What a barrier can be asked for.

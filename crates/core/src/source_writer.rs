@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 
-use crate::cluster::{Acknowledgement, Command, Snapshot};
+use crate::cluster::{Acknowledgement, Command, Lag, Snapshot};
 use crate::write::{RowSizes, Write};
 use crate::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
 
@@ -89,6 +89,9 @@ pub trait SourceWriter: Send + Sync {
 
     /// Says why this worker can't reach a table's source, or that it can again.
     fn report(&self, table: RelationId, trouble: Option<String>);
+
+    /// Says how far this worker's part of a source or a sink is behind, or that it has no part. The age grows until the next report.
+    fn report_lag(&self, relation: RelationId, lag: Option<Lag>);
 
     /// Waits until the generation has ended.
     async fn ended(&self);

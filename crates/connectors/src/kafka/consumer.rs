@@ -38,6 +38,8 @@ pub enum ConsumerEvent {
     Found(Option<String>),
     /// Where all partitions ended at some time after the consumer was started. It comes once.
     Ends(Offsets),
+    /// Where its own partitions ended at this time. It comes with each survey that finds no trouble.
+    OwnEnds(Instant, Offsets),
     Batch(Box<Decoded>, LastReads),
     /// Why the topic can't be read, or that it can.
     Trouble(Option<Error>),
@@ -118,7 +120,12 @@ impl Watcher<'_> {
             let trouble = match self.brokers.survey().and_then(|survey| Ok((self.brokers.id(survey.leader)?, survey))) {
                 Ok((id, survey)) => {
                     self.confirm(id)?;
-                    let (round, trouble) = self.round(survey)?;
+                    let (began, (round, trouble)) = (Instant::now(), self.round(survey)?);
+                    if trouble.is_none()
+                        && let Ok(ends) = self.own_ends(&round)
+                    {
+                        self.send(ConsumerEvent::OwnEnds(began, ends));
+                    }
                     let _ = surveyed.send(round);
                     trouble
                 }
@@ -191,6 +198,14 @@ impl Watcher<'_> {
             round.ends = Some(Ends { at_ms, offsets });
         }
         Ok((round, trouble))
+    }
+
+    fn own_ends(&self, Round { partitions, ends, .. }: &Round) -> Result<Offsets> {
+        match ends {
+            Some(ends) => Ok(partitions.iter().filter_map(|it| Some((*it, *ends.offsets.get(it)?))).collect()),
+            None if partitions.is_empty() => Ok(Offsets::new()),
+            None => self.brokers.offsets(partitions.iter().copied(), Offset::End),
+        }
     }
 
     /// Passes batches on, once it is sure that they are of the same history as those before.

@@ -18,6 +18,7 @@ mod define;
 mod feed;
 mod format;
 mod history_token;
+mod lag;
 mod merge;
 mod message;
 mod native;

@@ -25,6 +25,7 @@ use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
 use super::format::{History, IN_KEY_CHANGE};
 use super::history_token::{LastRead, LastReads};
+use super::lag::LagMeter;
 use super::message::{Mark, Message};
 use super::registry::OUTAGE;
 use super::reject::{Reject, RejectsTable};
@@ -117,13 +118,19 @@ impl Session<'_> {
 
         let (found_ends, ends) = oneshot::channel();
         let (mut found_ends, mut topic_id, mut unacknowledged) = (Some(found_ends), None, FuturesOrdered::new());
+        let (mut lag, mut has_ends) = (LagMeter::default(), false);
+        lag.commit(&offsets);
         let write = async {
             // The next session leaves out the rejects that users have deleted, and stops the table if the rest are too many.
             while !rejects.is_too_large() {
+                if has_ends {
+                    let (complete_at, messages) = lag.read();
+                    job.report_lag(self.table, complete_at, Some(messages));
+                }
                 let event = tokio::select! {
                     biased;
                     Some(offsets) = unacknowledged.next() => {
-                        let _ = tell_group.send(offsets?);
+                        let _ = tell_group.send(Result::inspect(offsets, |offsets| lag.commit(offsets))?);
                         continue;
                     }
                     event = events.recv() => event,
@@ -139,6 +146,10 @@ impl Session<'_> {
                         topic_id = id;
                     }
                     Some(ConsumerEvent::Ends(ends)) => drop(found_ends.take().map(|sender| sender.send(ends))),
+                    Some(ConsumerEvent::OwnEnds(at, ends)) => {
+                        has_ends = !ends.is_empty();
+                        if has_ends { lag.aim_at(at, ends) } else { job.withdraw_lag(self.table) }
+                    }
                     // Its messages may have been sent after `ADD COLUMN` returned. The next session reads them.
                     Some(ConsumerEvent::Batch(..)) if job.source_writer.alters_columns(self.table, self.epoch) => {
                         return pending().await;

@@ -41,8 +41,13 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// For each major version up to 17, the first `server_version_num` whose sender doesn't keep outdated catalog entries.
 const FIRST_WITHOUT_STALE_CACHES: [u32; 5] = [130021, 140018, 150013, 160009, 170005];
 
-/// A batch that has been admitted, and the place that the slot may move to once it is committed.
-type Admitted = (Shared<Acknowledgement>, Option<Lsn>);
+/// What takes effect once all before it is committed.
+enum Admitted {
+    /// A batch, and the place that the slot may then move to.
+    Batch(Shared<Acknowledgement>, Option<Lsn>),
+    /// The tables have about all that upstream had at this time.
+    CompleteAt(Instant),
+}
 
 pub struct Follow<'a, 'session> {
     pub job: &'a Job,
@@ -83,14 +88,20 @@ impl Follow<'_, '_> {
     /// Goes on until a table can't.
     pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Vec<Misfit>> {
         let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
-        let writer = Mutex::new(writer);
+        let (writer, tables) = (Mutex::new(writer), log.tables());
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Admitted>();
         let acknowledge = async {
             loop {
-                let (acknowledgement, position) = unacknowledged.recv().await.expect("its sender outlives it");
-                acknowledgement.await?;
-                if let Some(position) = position.filter(|_| !self.keeps_log) {
-                    committed.store(position, Ordering::Relaxed);
+                match unacknowledged.recv().await.expect("its sender outlives it") {
+                    Admitted::Batch(acknowledgement, position) => {
+                        acknowledgement.await?;
+                        if let Some(position) = position.filter(|_| !self.keeps_log) {
+                            committed.store(position, Ordering::Relaxed);
+                        }
+                    }
+                    Admitted::CompleteAt(at) => {
+                        tables.iter().for_each(|&table| self.job.report_lag(table, Some(at.into_std()), None));
+                    }
                 }
             }
         };
@@ -126,9 +137,14 @@ impl Follow<'_, '_> {
         // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
         let (mut held_until, mut put_off) = (None, None);
         let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
+        // A server that has sent no transaction between two keepalives is taken to have none.
+        let (mut read_through, mut is_quiet) = (None, false);
         loop {
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
+                if let Some(at) = read_through.take() {
+                    let _ = admitted.send(Admitted::CompleteAt(at));
+                }
             }
             let may_cut = !log.in_transaction() && log.has_moved() && held_until.is_none_or(|it| it <= log.position());
             let is_due = may_cut && (held_until.is_some() || !spool.is_empty() || log.bytes() >= BATCH_BYTES);
@@ -142,6 +158,15 @@ impl Follow<'_, '_> {
                     let message = recoded.map_or(message, Into::into);
                     (has_heard, was_idle) = (true, false);
                     let mut event = Event::parse(&message)?;
+                    match event {
+                        Event::Begin(_, time, _) => {
+                            (read_through, is_quiet) = (Instant::now().checked_sub(wire::delay(&message, time)), false);
+                        }
+                        Event::Passed(_) if !log.in_transaction() && replace(&mut is_quiet, true) => {
+                            read_through = Some(Instant::now());
+                        }
+                        _ => {}
+                    }
                     if let Some(&offset) = restarts.first() && log.would_pass(&event, offset) {
                         restarts.remove(&offset);
                         reader = self.restart(offset, writer).await?;
@@ -194,7 +219,7 @@ impl Follow<'_, '_> {
             }
             let _busy = self.busy.lock().await;
             // Until the tables are level, what has been read is still needed to check their history tokens.
-            let _ = admitted.send((spool.apply(last).await?, log.is_level().then(|| log.position())));
+            let _ = admitted.send(Admitted::Batch(spool.apply(last).await?, log.is_level().then(|| log.position())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
     }

@@ -199,6 +199,10 @@ impl Log {
             || self.followers.iter().any(|it| it.is_under_way() && it.position != self.reached())
     }
 
+    pub fn tables(&self) -> Vec<RelationId> {
+        self.followers.iter().map(|follower| follower.mirror.table()).collect()
+    }
+
     /// About how many bytes there are, counting each row for no less than the one that it may displace.
     pub fn bytes(&self) -> usize {
         self.bytes

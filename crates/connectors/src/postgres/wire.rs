@@ -1,5 +1,7 @@
 //! The messages that PostgreSQL sends: rows, and the log as `pgoutput` (version 1) writes it. Values are not copied.
 
+use std::time::Duration;
+
 use seamline_core::{Error, Result, SqlState};
 
 /// A place in the log.
@@ -59,6 +61,13 @@ impl<'a> Event<'a> {
             _ => Err(violation()),
         }
     }
+}
+
+/// How long after this time of a commit the server has sent the message that begins its transaction.
+pub fn delay(begin: &[u8], committed_at: u64) -> Duration {
+    const SENT_AT: usize = 17;
+    let sent_at = begin.get(SENT_AT..).and_then(<[u8]>::first_chunk).map_or(0, |micros| u64::from_be_bytes(*micros));
+    Duration::from_micros(sent_at.saturating_sub(committed_at))
 }
 
 /// The same message of a replication stream, with its names and values in UTF-8.

@@ -147,6 +147,7 @@ pub(crate) struct LiveGeneration {
     pauses_merges: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
+    pub(crate) lags: super::lags::LagReports,
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
     /// Who has asked for each staging table.
@@ -183,6 +184,7 @@ impl LiveGeneration {
             is_full: false,
             pauses_merges: false,
             sources_down: BTreeMap::new(),
+            lags: Default::default(),
             objects_named: 0,
             loaders: BTreeMap::new(),
             prepared: None,

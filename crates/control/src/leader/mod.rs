@@ -12,6 +12,7 @@ mod fail_slow;
 mod generation;
 mod handover;
 mod health;
+mod lags;
 mod placement;
 mod reachability;
 mod recovery;
@@ -427,6 +428,7 @@ impl Leader {
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
+                    Progress::Lag(relation, lag) => live.lags.hear(now, relation, worker, lag),
                     Progress::Unreachable(peer) => self.failed(link, &format!("it can't dial {peer}")),
                     Progress::Impasse(_, error) => self.failed(link, &error.message),
                     Progress::Failed(why) => {
@@ -651,6 +653,7 @@ impl Leader {
             sources_down: (self.live().iter().flat_map(|live| &live.sources_down))
                 .map(|((table, _), why)| (*table, why.clone()))
                 .collect(),
+            lags: self.live().map(|live| live.lags.at(now)).unwrap_or_default(),
             commits_are_held: self.live().is_some_and(LiveGeneration::holds_commits),
         }
     }

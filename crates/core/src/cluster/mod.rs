@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::lookup::{Lookup, MAX_LOOKUP_BYTES, Top};
 pub use self::sessions::{SessionStatus, Sessions, Signal};
 pub use self::status::{
-    CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
+    CacheStats, CommitStatus, Cost, Costs, Lag, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
 };
 use crate::catalog::Relation;
 use crate::clock::Uptime;

@@ -21,8 +21,27 @@ pub struct Status {
     pub commits: Vec<CommitStatus>,
     /// The tables whose sources are down, each with the reason that some worker gives.
     pub sources_down: BTreeMap<RelationId, String>,
+    /// That of each source and sink of which some worker has told one.
+    pub lags: BTreeMap<RelationId, Lag>,
     /// See [`Command::HoldCommits`](super::Command::HoldCommits). Views are then listed before they are committed, so that a drill can follow them.
     pub commits_are_held: bool,
+}
+
+/// How far a table is behind its source, or a sink behind its relation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lag {
+    /// It is known to have all that there was so long ago.
+    pub age: Duration,
+    /// The offsets of a Kafka topic that are not committed yet.
+    pub messages: Option<u64>,
+}
+
+impl Lag {
+    /// Takes in another worker's part.
+    pub fn add(&mut self, part: Self) {
+        self.age = self.age.max(part.age);
+        self.messages = self.messages.into_iter().chain(part.messages).reduce(u64::saturating_add);
+    }
 }
 
 /// A row of `seamline.views`.

@@ -122,7 +122,7 @@ impl Metrics {
         self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
     }
 
-    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, .. }: &Status) {
+    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, lags, .. }: &Status) {
         let sources = catalog.iter().filter(|(_, table)| table.source.is_some());
         let down = sources.filter(|(id, table)| sources_down.contains_key(id) || table.failure().is_some());
         self.gauge(
@@ -130,6 +130,18 @@ impl Metrics {
             "Tables whose source can't be reached, or has stopped",
             down.count() as f64,
         );
+        let down = catalog.iter().filter(|(id, it)| it.sink.is_some() && sources_down.contains_key(id));
+        self.gauge("seamline_sinks_down", "Sinks that can't send", down.count() as f64);
+
+        let lags = lags.iter().filter_map(|(&id, lag)| Some((catalog.get(id)?, lag)));
+        let (sinks, tables): (Vec<_>, Vec<_>) = lags.partition(|(relation, _)| relation.sink.is_some());
+        let ages = sinks.iter().map(|(sink, lag)| (vec![label("sink", &sink.name)], lag.age.as_secs_f64()));
+        self.gauges("seamline_sink_lag_seconds", "How far a sink is behind its relation", ages);
+        let tables = tables.iter().map(|(table, lag)| (vec![label("table", &table.name)], lag));
+        let ages = tables.clone().map(|(labels, lag)| (labels, lag.age.as_secs_f64()));
+        self.gauges("seamline_source_lag_seconds", "How far a table is behind its source", ages);
+        let messages = tables.filter_map(|(labels, lag)| Some((labels, lag.messages? as f64)));
+        self.gauges("seamline_source_lag_messages", "The offsets of a table's topic that it lacks", messages);
     }
 
     async fn of_source_errors(&mut self, snapshot: &dyn Snapshot) {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use futures::{Stream, stream};
 use seamline_control::message::Progress;
-use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
+use seamline_core::cluster::{Acknowledgement, Command, Lag, Snapshot};
 use seamline_core::source_writer::{Batch, SourceWriter};
 use seamline_core::write::{Replay, RowSizes, Write};
 use seamline_core::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
@@ -130,6 +130,10 @@ impl SourceWriter for AssignedWriter {
 
     fn report(&self, table: RelationId, trouble: Option<String>) {
         self.assignment.leader.report(Progress::SourceTrouble(table, trouble));
+    }
+
+    fn report_lag(&self, relation: RelationId, lag: Option<Lag>) {
+        self.assignment.leader.report(Progress::Lag(relation, lag));
     }
 
     async fn ended(&self) {

@@ -115,8 +115,17 @@ impl SystemView {
                 ("options", Text),
                 ("rejected", BigInt),
                 ("rejected_example", Text),
+                ("lag_seconds", Double),
+                ("lag_messages", BigInt),
             ],
-            Self::Sinks => &[("name", Text), ("connector", Text), ("state", Text), ("error", Text), ("options", Text)],
+            Self::Sinks => &[
+                ("name", Text),
+                ("connector", Text),
+                ("state", Text),
+                ("error", Text),
+                ("options", Text),
+                ("lag_seconds", Double),
+            ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
             Self::Indexes => {
                 &[("name", Text), ("cpu_seconds", Double), ("cpu_cores", Double), ("stored_bytes", BigInt)]
@@ -338,7 +347,21 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
         };
         let (count, example) = rejected.get(&id).map(|it| (text(it.count), it.example.clone())).unwrap_or_default();
         let (name, connector) = (text(&table.name), text(&source.connector));
-        Some(vec![name, connector, text(state), error, source.slot.clone(), text(source), count, example])
+        let lag = status.lags.get(&id);
+        let (seconds, messages) =
+            (lag.and_then(|it| text(it.age.as_secs_f64())), lag.and_then(|it| text(it.messages?)));
+        Some(vec![
+            name,
+            connector,
+            text(state),
+            error,
+            source.slot.clone(),
+            text(source),
+            count,
+            example,
+            seconds,
+            messages,
+        ])
     };
     snapshot.catalog().iter().filter_map(row).collect()
 }
@@ -347,7 +370,8 @@ fn sinks(catalog: &Catalog, status: &Status) -> Vec<Row> {
     let row = |(id, relation): (RelationId, &Arc<Relation>)| {
         let (sink, error) = (relation.sink.as_ref()?, status.sources_down.get(&id).cloned());
         let state = if error.is_some() { "down" } else { "running" };
-        Some(vec![text(&relation.name), text(&sink.connector), text(state), error, text(sink)])
+        let lag = status.lags.get(&id).and_then(|lag| text(lag.age.as_secs_f64()));
+        Some(vec![text(&relation.name), text(&sink.connector), text(state), error, text(sink), lag])
     };
     catalog.iter().filter_map(row).collect()
 }

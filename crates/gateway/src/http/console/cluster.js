@@ -33,7 +33,7 @@ async function select(...queries) {
 }
 
 export async function overview() {
-  const [[{ now }], commits, nodes, views, indexes, edges, sources] = await select(
+  const [[{ now }], commits, nodes, views, indexes, edges, sources, connectors] = await select(
     "SELECT extract(epoch FROM clock_timestamp()) AS now FROM seamline.nodes LIMIT 1",
     `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count,
      held_back_seconds FROM seamline.commits ORDER BY epoch`,
@@ -42,6 +42,8 @@ export async function overview() {
     "SELECT * FROM seamline.indexes",
     "SELECT * FROM seamline.dependencies",
     "SELECT table_name, state, error, rejected, rejected_example FROM seamline.sources WHERE error IS NOT NULL OR rejected > 0",
+    `SELECT table_name AS name, 'from ' || connector AS kind, state, error, lag_seconds, lag_messages FROM seamline.sources UNION ALL
+     SELECT name, 'to ' || connector, state, error, lag_seconds, NULL FROM seamline.sinks ORDER BY error, kind, name`,
   );
   // Each comes after those that it reads.
   const relations = new Map();
@@ -64,7 +66,7 @@ export async function overview() {
   // Every worker has to answer this one, and the rest is worth showing without it.
   const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
   const costs = [...views, ...indexes.filter((index) => !relations.get(index.name)?.state)];
-  return { now: +now, commits, nodes, views, costs, relations, sources, backfills, scans };
+  return { now: +now, commits, nodes, views, costs, relations, sources, connectors, backfills, scans };
 }
 
 /** A relation's definition, owner, comment and plan. Where one can't be had, the reason stands in its place. */

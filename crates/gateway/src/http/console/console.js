@@ -3,7 +3,7 @@
 import { drawBackfills } from "./backfills.js";
 import { PROMISED_S, drawCharts, stalestView } from "./charts.js";
 import { Unauthenticated, account, overview } from "./cluster.js";
-import { $, TONES, bar, bytes, duration, html, several, show, table } from "./draw.js";
+import { $, TONES, bar, bytes, count, duration, html, several, show, table } from "./draw.js";
 import { drawGraph } from "./graph.js";
 import { drawPage } from "./page.js";
 import { startQueryBox } from "./query.js";
@@ -47,7 +47,7 @@ function announce(tone, words) {
 }
 
 function draw() {
-  const { commits, nodes, views, relations, sources } = state;
+  const { commits, nodes, views, relations, sources, connectors } = state;
   [main.hidden, main.className] = [false, ""];
   const [{ age, heldBack }, stalest] = [drawCharts(state), stalestView(views)];
   const troubles = [
@@ -55,7 +55,7 @@ function draw() {
     ...(+stalest?.staleness_seconds + heldBack > PROMISED_S ? [`${stalest.name} trails by ${duration(+stalest.staleness_seconds)}`] : []),
     ...(age + heldBack > PROMISED_S ? [`Writers have been held back for ${duration(heldBack)}`] : []),
     ...nodes.filter((node) => node.error).map((node) => `${node.name}: ${node.error}`),
-    ...sources.filter((source) => source.error).map((source) => `${source.table_name}: ${source.error}`),
+    ...connectors.filter((it) => it.error).map((it) => `${it.name}: ${it.error}`),
     ...sources.filter((it) => +it.rejected).map((it) => `${it.table_name}: ${it.rejected} rejected, such as: ${it.rejected_example}`),
   ];
   announce(troubles.length ? "warn" : "good", troubles[0] ?? "Healthy");
@@ -64,6 +64,7 @@ function draw() {
   $("summary").textContent = `${several(tables, "table")} · ${several(views.length, "view")}${epoch}`;
   Object.assign($("sign-out"), { hidden: !account.user(), textContent: `Sign out ${account.user()}` });
   drawNodes(nodes);
+  drawConnectors(connectors);
   drawBackfills(state);
   drawRelations();
 }
@@ -80,6 +81,20 @@ function drawNodes(nodes) {
   };
   const head = ["Name", "Role", "State"].map((title) => html("th", {}, title));
   show($("nodes"), table([...head, html("th", { class: "number" }, "Partitions")], nodes.map(row)));
+}
+
+function drawConnectors(connectors) {
+  const row = ({ name, kind, state, error, lag_seconds, lag_messages }) =>
+    html("tr", { title: error ?? "" },
+      html("td", {}, name),
+      html("td", { class: "muted" }, kind),
+      html("td", { class: `dot ${TONES[state]}` }, state),
+      html("td", { class: "number" }, lag_seconds === null ? "" : duration(+lag_seconds)),
+      html("td", { class: "number" }, lag_messages === null ? "" : count(+lag_messages)));
+  const head = ["Name", "Connector", "State"].map((title) => html("th", {}, title));
+  const numbers = ["Lag", "Messages behind"].map((title) => html("th", { class: "number" }, title));
+  $("connectors").parentElement.hidden = !connectors.length;
+  show($("connectors"), table([...head, ...numbers], connectors.map(row)));
 }
 
 function drawRelations() {

@@ -35,7 +35,7 @@ export function bar(fraction, tone) {
 /** The class that colours a view in each state. */
 export const TONES = {
   ready: "good", backfilling: "busy", queued: "warn", failed: "bad", unreadable: "bad",
-  down: "warn", rejecting: "warn", stopped: "bad",
+  running: "good", copying: "busy", down: "warn", rejecting: "warn", stopped: "bad",
 };
 
 export const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
