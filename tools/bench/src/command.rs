@@ -1,6 +1,6 @@
 //! `seamline bench`: set up a run, play a scenario, check the views, report.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -10,10 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 
+use crate::checks::Checks;
 use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
 use crate::kept::Kept;
-use crate::oracle::{Slice, Verdict};
 use crate::report::{Interim, Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
 use crate::scenario::{Details, Scenario};
@@ -35,6 +35,12 @@ pub struct Options {
     /// Live changes a second
     #[arg(long, default_value_t = 100_000)]
     rate: u64,
+    /// End the live changes after this many seconds, so that the views are checked at rest, two at a time
+    // Lets all checks share one replay of the changes, and gives them the whole cluster. Off because reading whole views
+    // under load is part of the test. Turn it on for a run on many machines, where each minute is dear. See
+    // journal/day-on-120.md.
+    #[arg(long, value_name = "SECONDS")]
+    load_seconds: Option<u64>,
     /// How many standing views
     #[arg(long, default_value_t = 30)]
     standing: usize,
@@ -173,6 +179,8 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     let views = chosen(&options.views, options.variant)?;
     let picks_views = !options.views.is_empty() || options.copies > 1 || options.keep.is_some();
     ensure!(options.scenario != Scenario::WholeDay || !picks_views, "whole-day takes no --views, --copies or --keep");
+    let may_end_load = options.load_seconds.is_none() || options.scenario.keeps_its_rate();
+    ensure!(may_end_load, "this scenario changes the load as it goes, so it can't be used with --load-seconds");
     if let (Some(dir), Some(seed)) = (&options.export, options.seed) {
         let workload = Workload::new(seed, options.rows).varied(options.variant);
         export(&workload, &views, dir).with_context(|| format!("exporting to {}", dir.display()))?;
@@ -323,9 +331,12 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
         _ => families.iter().map(|family| &family[seed as usize % family.len()]).collect(),
     };
     let checked = |run: &Run| [new_views_to_check(views, &run.refused.lock(), options, seed), sample.clone()].concat();
+    let load_time = options.load_seconds.map(Duration::from_secs);
+    let checks = Checks { shard, slice_rows: options.slice_rows, at_once: if load_time.is_some() { 2 } else { 1 } };
     let work = async |run: &Run| {
+        run.load.end_after(load_time.unwrap_or(Duration::MAX));
         if !shard.is_first() {
-            return check(run, options, &checked(run)).await.map(|_| None);
+            return checks.run(run, &checked(run)).await.map(|_| None);
         }
         let mut interim = Interim { run, since: Some(Instant::now()) };
         let capacity = options.scenario.prepare(run, &options.details).await?;
@@ -345,13 +356,16 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
         }
         let storage = Storage::of(&run.cluster).await?;
 
-        let mut verdicts = check(run, options, &checked(run)).await?;
+        let mut verdicts = checks.run(run, &checked(run)).await?;
         let new =
             built.iter().map(|built| (&built.view, Some((built.took(), run.staleness_during(built.span.clone())))));
         let line =
             |(view, build): (&View, _)| Line { name: view.name.clone(), build, verdict: verdicts.remove(&view.name) };
         let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
-        let [staleness, staleness_in_checks] = [began, ended].map(|since| run.staleness_during(since..Instant::now()));
+        // Checks at rest would flatter the percentile.
+        let were_at_rest = load_time.is_some_and(|time| ended - began >= time);
+        let staleness = run.staleness_during(began..if were_at_rest { ended } else { Instant::now() });
+        let staleness_in_checks = run.staleness_during(ended..Instant::now());
         let (trailed, progress) = (run.staleness.trailed(), run.progress.findings());
         let refused = run.refused.lock().len();
         interim.since = None;
@@ -417,24 +431,6 @@ async fn fill(
         return Ok(Some(began.elapsed()));
     }
     Ok(None)
-}
-
-/// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.
-async fn check(run: &Run, options: &Options, views: &[&View]) -> Result<HashMap<String, Verdict>> {
-    let (shard, slices) = (options.shard, |view: &View| Slice::all(&run.workload, &view.query, options.slice_rows));
-    let refused = run.refused.lock().clone();
-    let refused = BTreeSet::from_iter(shard.meet(&run.cluster, "built", refused).await?.into_iter().flatten());
-    let views = views.iter().filter(|view| !refused.contains(&view.name));
-    let mut verdicts = Vec::new();
-    let parts = views.flat_map(|view| slices(view).into_iter().map(move |slice| (view, slice)));
-    for (view, slice) in shard.part(parts) {
-        verdicts.push((view.name.clone(), run.check_slice(view, slice).await?));
-    }
-    let mut all = HashMap::<_, Verdict>::new();
-    for (view, verdict) in shard.meet(&run.cluster, "checked", verdicts).await?.into_iter().flatten() {
-        all.entry(view).or_default().add(verdict);
-    }
-    Ok(all)
 }
 
 async fn print_scan_rate(run: &Run, built: &[Built]) -> Result<()> {

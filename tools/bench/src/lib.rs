@@ -6,6 +6,7 @@
 //! * A [`Scenario`] creates views in a run, under some hardship. [`bench()`] plays one, checks the views and reports.
 //! * A [`Shard`] is one of the processes that share the sending and checking of a large run.
 
+mod checks;
 pub mod cluster;
 pub mod oracle;
 pub mod workload;

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::SimpleQueryRow;
 
@@ -63,6 +64,8 @@ pub(crate) struct Load {
     rate: AtomicU64,
     /// Whether nothing falls due, not even the changes to carriers, which come at any rate.
     is_paused: AtomicBool,
+    /// For how long changes fall due, pauses aside.
+    duration: Mutex<Duration>,
     ledger: watch::Sender<Ledger>,
     /// The changes that have fallen due beyond the rate.
     bursts: AtomicU64,
@@ -94,6 +97,7 @@ impl Load {
             workload,
             rate: rate.into(),
             is_paused: false.into(),
+            duration: Duration::MAX.into(),
             ledger,
             bursts: AtomicU64::new(0),
             progress,
@@ -128,6 +132,11 @@ impl Load {
         self.is_paused.store(is_paused, Relaxed);
     }
 
+    /// Lets nothing more fall due once the load has run for this long. All shards' ledgers then end at the same tick.
+    pub(crate) fn end_after(&self, duration: Duration) {
+        *self.duration.lock() = duration;
+    }
+
     /// Keeps the ledger, for ever.
     pub(crate) async fn tick(&self) -> Result<()> {
         let start = self.ledger.borrow().through;
@@ -137,7 +146,7 @@ impl Load {
         loop {
             now += TICK;
             tokio::time::sleep_until(now.into()).await;
-            if !self.is_paused.load(Relaxed) {
+            if !self.is_paused.load(Relaxed) && running < *self.duration.lock() {
                 running += TICK;
                 steady += TICK.as_secs_f64() * self.rate.load(Relaxed) as f64;
             }

@@ -17,7 +17,7 @@ use tokio_postgres::error::SqlState;
 use crate::cluster::{Cluster, rows, state, text, until};
 use crate::kept::Kept;
 use crate::load::{Load, READ_OFFSETS, send_history};
-use crate::oracle::{Reading, Slice, Verdict, recompute};
+use crate::oracle::{Oracle, Reading, Slice, Verdict};
 use crate::progress::Progress;
 use crate::shard::{self, Shard};
 use crate::staleness::{Ages, Staleness};
@@ -43,6 +43,8 @@ pub struct Run {
     pub(crate) refused: Mutex<BTreeSet<String>>,
     /// What a change has cost, if the scenario measures that.
     pub(crate) upkeep: Mutex<Option<Upkeep>>,
+    /// It recomputes one view at a time, which bounds the memory of checks.
+    oracle: Arc<Mutex<Oracle>>,
 }
 
 /// A view that has become ready.
@@ -132,8 +134,8 @@ impl Run {
             load.resume(kept, &load.offsets(&offsets)?)?;
         }
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(load));
-        let (progress, refused, upkeep) = Default::default();
-        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused, upkeep });
+        let (progress, refused, upkeep, oracle) = Default::default();
+        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused, upkeep, oracle });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();
@@ -162,7 +164,7 @@ impl Run {
     async fn watch_views(&self) -> Result<()> {
         loop {
             tokio::time::sleep(LIST_EVERY).await;
-            let views = self.cluster.query("SELECT * FROM seamline.views").await?;
+            let views = self.cluster.query_on(self.cluster.workers() / 3, "SELECT * FROM seamline.views").await?;
             self.staleness.note(&views);
             self.progress.note(Instant::now(), &views)?;
         }
@@ -214,7 +216,8 @@ impl Run {
         let select = format!("SELECT * FROM {} {}", view.name, slice.map(Slice::sql).unwrap_or_default());
         // Shards that check at the same time shouldn't all read through one worker.
         let read = self.cluster.retrying(rand::random_range(0..self.cluster.workers()), async |client| {
-            let offsets = self.load.offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
+            // The view comes first, so that the transaction waits for it if it trails.
+            client.batch_execute("BEGIN READ ONLY").await?;
             let mut reading = Reading::new(view.query.shape.kinds(self.workload.variant));
             let mut messages = pin!(client.simple_query_raw(&select).await?);
             while let Some(message) = messages.try_next().await? {
@@ -222,13 +225,13 @@ impl Run {
                     reading.push((0..row.len()).map(|column| row.get(column)));
                 }
             }
-            client.batch_execute("COMMIT").await?;
-            Ok((offsets, reading))
+            Ok((self.load.offsets(&rows(client, &format!("{READ_OFFSETS}; COMMIT")).await?)?, reading))
         });
         let (offsets, reading) = read.await.with_context(|| format!("reading {}", view.name))?;
         let applied = self.load.applied(&offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
-        let (workload, query) = (self.workload.clone(), view.query.clone());
-        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, slice, &applied))).await?)
+        let (oracle, workload, query) = (self.oracle.clone(), self.workload.clone(), view.query.clone());
+        let compare = move || reading.compare(oracle.lock().recompute(&workload, &query, slice, &applied));
+        Ok(tokio::task::spawn_blocking(compare).await?)
     }
 
     /// Fails unless all these views are exact, and drops them.

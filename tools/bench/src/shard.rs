@@ -75,13 +75,16 @@ impl Shard {
             return Ok(vec![note]);
         }
         self.say(cluster, step, note).await?;
-        loop {
-            let notes = cluster.query(&format!("SELECT note FROM {TABLE} WHERE step = '{step}'")).await?;
-            if notes.len() == self.count {
-                return notes.iter().map(|note| Ok(serde_json::from_str(text(note, 0)?)?)).collect();
+        let mut notes = Vec::new();
+        // By its key, so that a poll asks one worker, and not all.
+        while notes.len() < self.count {
+            let sql = format!("SELECT note FROM {TABLE} WHERE step = '{step}' AND shard = {}", notes.len());
+            match cluster.query_on(self.index, &sql).await?.first() {
+                Some(note) => notes.push(serde_json::from_str(text(note, 0)?)?),
+                None => tokio::time::sleep(POLL).await,
             }
-            tokio::time::sleep(POLL).await;
         }
+        Ok(notes)
     }
 
     /// A moment soon after all have come here, which is the same for all as far as their clocks are.

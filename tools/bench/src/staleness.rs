@@ -6,7 +6,8 @@
 //! read counts against the cluster, instead of leaving a gap in the samples.
 //!
 //! Views commit together unless they trail, and a read of one that trails waits until it has caught up. So each probe
-//! reads one standing view, taking them in turn, and every view that the cluster lists as trailing.
+//! reads one standing view, taking them in turn, and every view that the cluster lists as trailing. Each comes first in a
+//! transaction of its own: one that has already read its epoch would compute the view's query instead of waiting.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -95,12 +96,14 @@ impl Staleness {
                 for turn in 0.. {
                     let relation = &standing[turn % standing.len()];
                     trailing.clone_from(&self.trailing.lock().now);
-                    let reads = String::from_iter(
-                        trailing.iter().chain([relation]).map(|it| format!("SELECT * FROM {it} LIMIT 1;")),
-                    );
-                    let mut rows = rows(&client, &format!("BEGIN READ ONLY; {reads} {READ_OFFSETS}; COMMIT")).await?;
-                    rows.retain(|row| row.columns()[0].name() == "table_name");
-                    self.record(Instant::now(), load.oldest_after(&load.offsets(&rows)?));
+                    let mut shown = Vec::new();
+                    for name in trailing.iter().chain([relation]) {
+                        let sql = format!("BEGIN READ ONLY; SELECT * FROM {name} LIMIT 1; {READ_OFFSETS}; COMMIT");
+                        let mut rows = rows(&client, &sql).await?;
+                        rows.retain(|row| row.columns()[0].name() == "table_name");
+                        shown.push(load.oldest_after(&load.offsets(&rows)?));
+                    }
+                    self.record(Instant::now(), shown.into_iter().min().expect("a relation"));
                     tokio::time::sleep(PAUSE).await;
                 }
                 Ok(())

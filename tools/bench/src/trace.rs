@@ -13,6 +13,7 @@ use crate::cluster::text;
 use crate::run::Run;
 
 const EVERY: Duration = Duration::from_millis(200);
+const VIEWS: &str = "SELECT name, rows_scanned, throttled_by FROM seamline.views";
 /// The workers that own partitions, and the leader. A change in either marks a fault or a join.
 const NODES: &str =
     "SELECT count(*) FILTER (WHERE partitions > 0), max(name) FILTER (WHERE is_leader) FROM seamline.nodes";
@@ -23,15 +24,16 @@ pub(crate) async fn trace(run: &Run, path: Option<&Path>) -> Result<Infallible> 
     let mut file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
     writeln!(file, "seconds,staleness_s,changes_due,rows_scanned,throttled_by,workers,leader")?;
     let (began, mut scanned, mut before) = (Instant::now(), HashMap::new(), None);
+    let worker = run.cluster.workers() / 4;
     loop {
         let (since, mut throttled_by) = (Instant::now(), String::new());
         tokio::time::sleep(EVERY).await;
-        for view in run.cluster.query("SELECT name, rows_scanned, throttled_by FROM seamline.views").await? {
+        for view in run.cluster.query_on(worker, VIEWS).await? {
             let most: &mut u64 = scanned.entry(text(&view, 0)?.to_owned()).or_default();
             *most = text(&view, 1)?.parse::<u64>()?.max(*most);
             view.get(2).filter(|cause| *cause != "upstream").inspect(|cause| throttled_by = cause.to_string());
         }
-        let nodes = run.cluster.query(NODES).await?.remove(0);
+        let nodes = run.cluster.query_on(worker, NODES).await?.remove(0);
         let [workers, leader] = [0, 1].map(|column| nodes.get(column).unwrap_or_default());
         let all: u64 = scanned.values().sum();
         let (seconds, staleness) = (began.elapsed().as_secs_f64(), run.staleness_during(since..Instant::now()).max);

@@ -90,7 +90,12 @@ impl Cluster {
 
     /// The rows of a query, as text.
     pub async fn query(&self, sql: &str) -> Result<Vec<SimpleQueryRow>> {
-        self.retrying(0, async |client| rows(client, sql).await).await.with_context(|| format!("running `{sql}`"))
+        self.query_on(0, sql).await
+    }
+
+    /// The same, from this worker if it can serve. Whatever polls has a worker of its own, as the slowest paces each epoch.
+    pub(crate) async fn query_on(&self, worker: usize, sql: &str) -> Result<Vec<SimpleQueryRow>> {
+        self.retrying(worker, async |client| rows(client, sql).await).await.with_context(|| format!("running `{sql}`"))
     }
 }
 

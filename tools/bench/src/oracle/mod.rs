@@ -1,15 +1,16 @@
 //! What a view must hold, worked out from what was sent and from nothing that the cluster says but its offsets.
 //!
 //! A check reads a view and the source offsets at one epoch. The offsets give the count of changes in each table, the
-//! counts give every row, and [`recompute()`] runs the query over those rows from scratch. The two answers must be equal
+//! counts give every row, and the [`Oracle`] runs the query over those rows from scratch. The two answers must be equal
 //! as multisets.
 
 mod recompute;
 
 use std::cmp::Ordering;
+use std::fmt::{self, Display};
 
 use rayon::slice::ParallelSliceMut;
-pub(crate) use recompute::recompute;
+pub(crate) use recompute::Oracle;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{Field, Kind, NULL, Query, Workload};
@@ -53,6 +54,12 @@ impl Slice {
 
     fn contains(self, value: i64) -> bool {
         value % self.modulus == self.remainder
+    }
+}
+
+impl Display for Slice {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "slice {} of {}", self.remainder + 1, self.modulus)
     }
 }
 

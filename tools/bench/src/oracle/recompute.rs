@@ -5,8 +5,9 @@
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -21,18 +22,38 @@ const SHARDS: usize = 251;
 
 type Pair = [i64; 2];
 
-/// The rows of `query` once these changes have been applied: all, or those of one slice.
-pub(crate) fn recompute(workload: &Workload, query: &Query, slice: Option<Slice>, applied: &Applied) -> Vec<Row> {
-    let contents = |table: Table| Contents::after(workload, table, &applied[table as usize]);
-    let joins = query.joins.iter().map(|&key| (key, key.referenced(), contents(key.referenced()))).collect();
-    Source { workload, query, slice, from: contents(query.from), joins }.rows(&query.shape)
+/// The tables as the last queries had them. Queries at the same counts of changes share them.
+#[derive(Default)]
+pub(crate) struct Oracle([Option<Contents>; Table::ALL.len()]);
+
+impl Oracle {
+    /// The rows of `query` once these changes have been applied: all, or those of one slice. The workload is always the same.
+    pub(crate) fn recompute(
+        &mut self,
+        workload: &Workload,
+        query: &Query,
+        slice: Option<Slice>,
+        applied: &Applied,
+    ) -> Vec<Row> {
+        for (contents, applied) in self.0.iter_mut().zip(applied) {
+            contents.take_if(|contents| contents.applied != *applied);
+        }
+        for table in query.joins.iter().map(|key| key.referenced()).chain([query.from]) {
+            self.0[table as usize].get_or_insert_with(|| Contents::after(workload, table, &applied[table as usize]));
+        }
+        let contents = |table: Table| self.0[table as usize].as_ref().expect("a table of the query");
+        let joins = query.joins.iter().map(|&key| (key, key.referenced(), contents(key.referenced()))).collect();
+        Source { workload, query, slice, from: contents(query.from), joins }.rows(&query.shape)
+    }
 }
 
 /// Which version of each key a table holds.
 struct Contents {
+    /// How many of its changes each producer has come past.
+    applied: Vec<u64>,
     keys: u64,
     /// Of the keys from `first` on, less `skipped`. Those before have never changed since they were inserted.
-    versions: Vec<u32>,
+    versions: Vec<AtomicU32>,
     skipped: u64,
     first: u64,
     history: u64,
@@ -45,21 +66,32 @@ impl Contents {
         let (history, keys) = (workload.history(table), workload.keys(table, most));
         let (first, skipped) = if only_grows { (workload.keys(table, least), least) } else { (0, 0) };
         assert!(most - skipped < u64::from(DELETED), "more changes than a version can count");
-        let mut versions = vec![0; history.saturating_sub(first) as usize];
-        versions.resize((keys - first) as usize, DELETED);
-        for before in skipped..most {
-            let change = workload.change(table, before);
-            let Stamp { key, version } = change.stamp;
-            if before < applied[workload.producer(key)] {
-                versions[(key - first) as usize] = if change.delete { DELETED } else { (version - skipped) as u32 };
+        let mut versions = Vec::from_par_iter((0..(keys - first) as usize).into_par_iter().map(|_| AtomicU32::new(0)));
+        // A key's last change has the highest version, so they can be applied in any order.
+        (skipped..most).into_par_iter().for_each(|before| {
+            let Stamp { key, version } = workload.change(table, before).stamp;
+            if before < least || before < applied[workload.producer(key)] {
+                versions[(key - first) as usize].fetch_max((version - skipped) as u32, Relaxed);
             }
-        }
-        Self { keys, versions, skipped, first, history }
+        });
+        versions.par_iter_mut().map(AtomicU32::get_mut).enumerate().for_each(|(at, version)| {
+            let is_absent = match u64::from(*version).checked_sub(1) {
+                Some(before) => workload.change(table, skipped + before).delete,
+                None => first + at as u64 >= history,
+            };
+            if is_absent {
+                *version = DELETED;
+            }
+        });
+        Self { applied: applied.to_vec(), keys, versions, skipped, first, history }
     }
 
     fn get(&self, key: u64) -> Option<Stamp> {
         let version = match key.checked_sub(self.first) {
-            Some(at) => self.skipped + u64::from(*self.versions.get(at as usize).filter(|&&it| it != DELETED)?),
+            Some(at) => {
+                let version = self.versions.get(at as usize).map(|version| version.load(Relaxed));
+                self.skipped + u64::from(version.filter(|&version| version != DELETED)?)
+            }
             None => (key + 1).saturating_sub(self.history),
         };
         Some(Stamp { key, version })
@@ -71,9 +103,9 @@ struct Source<'a> {
     workload: &'a Workload,
     query: &'a Query,
     slice: Option<Slice>,
-    from: Contents,
+    from: &'a Contents,
     /// Each foreign key, with the table that it refers to.
-    joins: Vec<(Field, Table, Contents)>,
+    joins: Vec<(Field, Table, &'a Contents)>,
 }
 
 /// A joined row: a row of each of the query's tables, by `table as usize`.
@@ -122,12 +154,32 @@ impl Source<'_> {
                 places.collect()
             }
             Shape::Tally { of, column, counted } => {
+                if let (Shape::Groups(keys, _), 0, 1) = (&**of, column, counted)
+                    && keys.len() == 2
+                {
+                    return self.count_distinct(keys);
+                }
                 let rows = self.rows(of);
                 let alone = |row: &Row| ([row[*column], 0], i64::from(row[*counted] != NULL));
                 let pairs = rows.par_chunks(CHUNK_ROWS as usize).map(|rows| rows.iter().map(alone));
                 group(pairs, |count, other| *count += other).map(|([value, _], count)| [value, count, 0, 0]).collect()
             }
         }
+    }
+
+    /// How many values of the second term go with each of the first. A hot key has a large part of all pairs, and no slice divides
+    /// those. So they are only listed, at 16 bytes each, and told apart one shard at a time.
+    fn count_distinct(&self, terms: &[Term]) -> Vec<Row> {
+        let chunks = Vec::from_par_iter(self.chunks().map(|chunk| {
+            let mut parts = vec![Vec::new(); SHARDS];
+            chunk.map(|row| self.terms(terms, row)).for_each(|pair| parts[shard_of(pair)].push(pair));
+            Vec::from_iter(parts.iter().map(|part| Box::<[Pair]>::from(&part[..])))
+        }));
+        let shards = (0..SHARDS).into_par_iter().map(|shard| {
+            let pairs = HashSet::from_iter(chunks.iter().flat_map(|parts| &parts[shard]).copied());
+            pairs.into_iter().map(|[key, value]| ([key, 0], i64::from(value != NULL)))
+        });
+        group(shards, |count, other| *count += other).map(|([key, _], count)| [key, count, 0, 0]).collect()
     }
 
     fn chunks(&self) -> impl ParallelIterator<Item = impl Iterator<Item = Match>> {
@@ -190,6 +242,10 @@ fn padded<const N: usize>(mut values: impl Iterator<Item = i64>) -> [i64; N] {
     std::array::from_fn(|_| values.next().unwrap_or(0))
 }
 
+fn shard_of([first, second]: Pair) -> usize {
+    first.wrapping_add(second) as usize % SHARDS
+}
+
 /// Merges the values of each key: within a chunk first, which tames hot keys, and then in shards that all share.
 fn group<V: Send>(
     chunks: impl ParallelIterator<Item = impl Iterator<Item = (Pair, V)>>,
@@ -204,10 +260,12 @@ fn group<V: Send>(
         let mut groups = HashMap::default();
         chunk.for_each(|pair| add(&mut groups, pair));
         let mut parts: Vec<_> = (0..SHARDS).map(|_| Vec::new()).collect();
-        groups.into_iter().for_each(|(key, value)| parts[key[0] as usize % SHARDS].push((key, value)));
-        for (shard, part) in shards.iter().zip(parts) {
-            let mut shard = shard.lock();
-            part.into_iter().for_each(|pair| add(&mut shard, pair));
+        groups.into_iter().for_each(|(key, value)| parts[shard_of(key)].push((key, value)));
+        // Each thread begins elsewhere, or they would follow each other from lock to lock.
+        let start = rayon::current_thread_index().unwrap_or(0) * SHARDS / rayon::current_num_threads();
+        for at in (start..SHARDS).chain(0..start) {
+            let mut shard = shards[at].lock();
+            parts[at].drain(..).for_each(|pair| add(&mut shard, pair));
         }
     });
     shards.into_iter().flat_map(Mutex::into_inner)

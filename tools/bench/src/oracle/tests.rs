@@ -15,7 +15,7 @@ fn view(name: &str) -> View {
 fn judge(workload: &Workload, view: &View, rows: &[Vec<String>]) -> Verdict {
     let mut reading = Reading::new(view.query.shape.kinds(workload.variant));
     rows.iter().for_each(|row| reading.push(row.iter().map(|text| (text != "NULL").then_some(text.as_str()))));
-    reading.compare(recompute(workload, &view.query, None, &CHANGES.map(|count| vec![count])))
+    reading.compare(Oracle::default().recompute(workload, &view.query, None, &CHANGES.map(|count| vec![count])))
 }
 
 /// A table as its receiver would hold it, by its first column: the very batches that are sent, applied in order.
@@ -92,8 +92,10 @@ fn the_slices_of_a_view_add_up_to_it() {
     for View { query, .. } in ["best_bid", "lane_shippers"].map(view) {
         let slices = Slice::all(&workload, &query, 200);
         assert!(slices.len() > 2);
-        let mut parts = Vec::from_iter(slices.into_iter().flat_map(|it| recompute(&workload, &query, it, &applied)));
-        let mut whole = recompute(&workload, &query, None, &applied);
+        let mut parts = Vec::from_iter(
+            slices.into_iter().flat_map(|it| Oracle::default().recompute(&workload, &query, it, &applied)),
+        );
+        let mut whole = Oracle::default().recompute(&workload, &query, None, &applied);
         parts.sort();
         whole.sort();
         assert_eq!(parts, whole);

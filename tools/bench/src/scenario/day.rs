@@ -19,7 +19,7 @@ use crate::workload::View;
 /// How many views arrive together, halfway through the run.
 const BURST: usize = 8;
 /// How often a view's state is asked for, which is the resolution of its time to ready.
-const POLL: Duration = Duration::from_millis(100);
+const POLL: Duration = Duration::from_millis(200);
 
 /// Creates the views over `time`, and returns once that has passed and each is ready or refused.
 pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Vec<Built>> {
@@ -31,7 +31,9 @@ pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Ve
         if number == burst_slot {
             eprintln!("the burst of {BURST} views begins, {} s into the run", began.elapsed().as_secs());
         }
-        let built = create(run, view).await.with_context(|| format!("creating {}", view.name))?;
+        let built = create(run, view, run.cluster.workers() / 2 + number)
+            .await
+            .with_context(|| format!("creating {}", view.name))?;
         built.iter().for_each(|built| eprintln!("{} is ready after {} s", view.name, seconds(built.took())));
         anyhow::Ok(built)
     });
@@ -45,16 +47,15 @@ pub(super) async fn play(run: &Run, views: &[View], time: Duration) -> Result<Ve
     Ok(built)
 }
 
-/// Creates a view in the background, and waits until a row of it has been read. One that fails counts as refused.
-async fn create(run: &Run, view: &View) -> Result<Option<Built>> {
+/// Creates a view through a worker, in the background, and waits until a row of it has been read. One that fails counts as refused.
+async fn create(run: &Run, view: &View, worker: usize) -> Result<Option<Built>> {
     let (sent, name) = (Instant::now(), &view.name);
     let statement = format!("SET background_ddl = true; {}", view.sql.replacen("VIEW", "VIEW IF NOT EXISTS", 1));
+    let poll = format!("SELECT state, error FROM seamline.views WHERE name = '{name}'");
     let is_in_doubt = |error: &_| state(error) == Some(&SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN);
     loop {
-        let listed =
-            run.cluster.query(&format!("SELECT state, error FROM seamline.views WHERE name = '{name}'")).await?;
-        match listed.first() {
-            None => match run.cluster.query(&statement).await {
+        match run.cluster.query_on(worker, &poll).await?.first() {
+            None => match run.cluster.query_on(worker, &statement).await {
                 Err(error) if !is_in_doubt(&error) => return Err(error),
                 _ => continue,
             },
@@ -67,6 +68,6 @@ async fn create(run: &Run, view: &View) -> Result<Option<Built>> {
             Some(_) => sleep(POLL).await,
         }
     }
-    run.cluster.query(&format!("SELECT * FROM {name} LIMIT 1")).await?;
+    run.cluster.query_on(worker, &format!("SELECT * FROM {name} LIMIT 1")).await?;
     Ok(Some(Built { view: view.clone(), span: sent..Instant::now() }))
 }

@@ -13,10 +13,15 @@ pub(crate) fn uniform(hash: u64, count: u64) -> u64 {
     ((u128::from(hash) * u128::from(count)) >> 64) as u64
 }
 
+/// How many bits of a hash narrow the search for its draw.
+const GUIDE_BITS: u32 = 16;
+
 /// Zipf(1.1): the k-th most popular value is drawn in proportion to 1 / k^1.1.
 pub(crate) struct Zipf {
     /// Hashes up to the k-th of these draw one of the first k values.
     bounds: Vec<u64>,
+    /// For each value of a hash's highest [`GUIDE_BITS`], and for one more, the least that it can draw.
+    guide: Vec<u32>,
 }
 
 impl Zipf {
@@ -28,16 +33,35 @@ impl Zipf {
             share += weight(rank) / total;
             (share * u64::MAX as f64) as u64
         });
-        Self { bounds: bounds.collect() }
+        let bounds = Vec::from_iter(bounds);
+        let least = |high: u64| bounds.partition_point(|&bound| bound < high << (u64::BITS - GUIDE_BITS));
+        let guide = (0..1 << GUIDE_BITS).map(least).chain([bounds.len()]).map(|draw| draw as u32).collect();
+        Self { bounds, guide }
     }
 
     /// One of `0..count`; 0 is the most popular.
     pub(crate) fn draw(&self, hash: u64) -> u64 {
-        self.bounds.partition_point(|&bound| bound < hash) as u64
+        let high = (hash >> (u64::BITS - GUIDE_BITS)) as usize;
+        let (least, most) = (self.guide[high] as usize, self.guide[high + 1] as usize);
+        (least + self.bounds[least..most].partition_point(|&bound| bound < hash)) as u64
     }
 
     /// The same, but 0 is drawn a third of the time.
     pub(crate) fn draw_hot(&self, hash: u64) -> u64 {
         if hash.is_multiple_of(3) { 0 } else { self.draw(hash).max(1) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_guide_changes_no_draw() {
+        let zipf = Zipf::new(50_000);
+        let edges = zipf.bounds.iter().flat_map(|&bound| [bound, bound + 1]).chain([0, u64::MAX]);
+        for hash in (0..100_000).map(|word| hash(1, word)).chain(edges) {
+            assert_eq!(zipf.draw(hash), zipf.bounds.partition_point(|&bound| bound < hash) as u64);
+        }
     }
 }
