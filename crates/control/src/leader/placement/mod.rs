@@ -29,6 +29,9 @@ pub(crate) struct Placer {
     has_second_homes: bool,
     /// The middle of each worker's latest arc. One that comes back goes there, where its disk cache is still of use.
     anchors: BTreeMap<String, Partition>,
+    /// The anchor that each newcomer was last planned at. It has been filling its cache there, so it keeps that place through
+    /// other plans and generations. Only a further newcomer, or partitions without an owner, have them all spaced anew.
+    planned_anchors: BTreeMap<String, Partition>,
     /// The zone of each worker that has connected. It outlasts the worker, whose second homes follow from it.
     zones: BTreeMap<String, Option<String>>,
     pub(crate) stragglers: Stragglers,
@@ -60,20 +63,35 @@ impl Placer {
     }
 
     /// Shares for the `successors` that are even, but for their weights.
-    pub(crate) fn share_evenly(&self, before: Members, successors: &[&str]) -> Ownership {
+    pub(crate) fn share_evenly(&mut self, before: Members, successors: &[&str]) -> Ownership {
         let (places, ownership) = (places_among(before.0, successors), before.1);
         let owners = Vec::from_iter((0..).take(ownership.partition_count()).map(|it| places[ownership.owner(it)]));
         let unmoved = owners.iter().copied().collect::<Option<_>>().map(Ownership::new);
         if let Some(unmoved) = unmoved.filter(|it| self.is_balanced((successors, it))) {
             unmoved
         } else if self.has_second_homes {
-            let present = BTreeMap::from_iter(anchors(before));
-            let anchor = |name: &&str| present.get(name).or(self.anchors.get(*name)).copied();
-            let order = ring::order(&owners, &Vec::from_iter(successors.iter().map(anchor)), &self.zones(successors));
+            let anchors = self.plan_anchors(before, &owners, successors);
+            let order = ring::order(&owners, &anchors, &self.zones(successors));
             ring::arrange(&owners, &order, &self.weights(successors))
         } else {
             balance::balance(owners, successors.len())
         }
+    }
+
+    /// Where on the ring each of the `successors` goes. `owners` has the one that owns each partition now, if any does.
+    fn plan_anchors(&mut self, before: Members, owners: &[Option<WorkerIndex>], successors: &[&str]) -> Vec<Partition> {
+        let present = BTreeMap::from_iter(anchors(before));
+        let known =
+            Vec::from_iter(successors.iter().map(|name| present.get(name).or(self.anchors.get(*name)).copied()));
+        let as_planned =
+            successors.iter().zip(&known).map(|(name, it)| it.or(self.planned_anchors.get(*name).copied()));
+        if let Some(anchors) = as_planned.collect::<Option<_>>().filter(|_| !owners.contains(&None)) {
+            return anchors;
+        }
+        let anchors = ring::anchor_all(owners, known.clone(), &self.zones(successors));
+        let newcomers = (0..successors.len()).filter(|&worker| known[worker].is_none());
+        self.planned_anchors = newcomers.map(|worker| (successors[worker].to_owned(), anchors[worker])).collect();
+        anchors
     }
 
     /// Shares for the `survivors` in which each has only what it has cached, if there are such. Stragglers shed what they can.

@@ -25,16 +25,24 @@ use super::zones::{self, Zone};
 /// would gain little, and every worker that gains partitions has more runs to read for a while.
 const FAILOVER_SPREAD: usize = 8;
 
-/// The order of workers on the ring: that of their `anchors`. Those without one are spaced evenly over the partitions that lack
-/// `owners`, or else over the ring. Those that own nothing yet then move to where zones alternate.
-pub(super) fn order(owners: &[Option<WorkerIndex>], anchors: &[Option<Partition>], zones: &[Zone]) -> Vec<WorkerIndex> {
+/// An anchor for each worker. Those that lack one in `anchors` are spaced evenly over the partitions that lack `owners`, or else
+/// over the ring.
+pub(super) fn anchor_all(
+    owners: &[Option<WorkerIndex>],
+    mut anchors: Vec<Option<Partition>>,
+    zones: &[Zone],
+) -> Vec<Partition> {
     let has_unowned = owners.contains(&None);
     let spots = Vec::from_iter((0..).zip(owners).filter(|(_, it)| it.is_none() == has_unowned).map(|(spot, _)| spot));
     let newcomers = zones::interleave((0..anchors.len()).filter(|&worker| anchors[worker].is_none()), zones);
-    let mut anchors = anchors.to_vec();
     for (nth, &worker) in newcomers.iter().enumerate() {
         anchors[worker] = Some(spots[(2 * nth + 1) * spots.len() / (2 * newcomers.len())]);
     }
+    anchors.into_iter().flatten().collect()
+}
+
+/// The order of workers on the ring: that of their `anchors`. Those that own nothing yet then move to where zones alternate.
+pub(super) fn order(owners: &[Option<WorkerIndex>], anchors: &[Partition], zones: &[Zone]) -> Vec<WorkerIndex> {
     let mut ring = Vec::from_iter(0..anchors.len());
     ring.sort_by_key(|&worker| anchors[worker]);
     zones::alternate(&mut ring, zones, |worker| !owners.contains(&Some(worker)));

@@ -23,7 +23,7 @@ impl Cluster {
         Some(Self { ownership: Placer::new(true).fail_over(self.members(), &names)?, names })
     }
 
-    fn with(&self, placer: &Placer, newcomers: &[&'static str]) -> Self {
+    fn with(&self, placer: &mut Placer, newcomers: &[&'static str]) -> Self {
         let mut names = [&self.names, newcomers].concat();
         names.sort();
         Self { ownership: placer.share_evenly(self.members(), &names), names }
@@ -95,11 +95,35 @@ fn without_a_loss_nothing_moves_however_uneven_the_shares() {
 fn when_workers_join_the_others_fetch_next_to_nothing() {
     for (workers, newcomers) in [(4, &["x"][..]), (4, &["x", "y"]), (4, &["w", "x", "y", "z"]), (24, &["x", "y"])] {
         let before = Cluster::new(4096, workers);
-        let after = before.with(&Placer::new(true), newcomers);
+        let after = before.with(&mut Placer::new(true), newcomers);
         assert!(Placer::new(true).is_balanced(after.members()) && after.has_one_arc_each());
         let cold = before.cold_owners(&after).into_iter().filter(|it| !newcomers.contains(it)).count();
         assert!(cold <= 4096 / 100, "{cold} among {workers} and {newcomers:?}");
     }
+}
+
+#[test]
+fn newcomers_keep_their_places_when_one_joins_first_or_a_member_is_lost() {
+    let (mut placer, before) = (Placer::new(true), Cluster::new(1024, 24));
+    let planned = before.with(&mut placer, &["x", "y"]).owners();
+    let first = before.with(&mut placer, &["y"]);
+    let second = first.without(&[12]).unwrap().with(&mut placer, &["x"]);
+    for (cluster, newcomer) in [(first, "y"), (second, "x")] {
+        let gained = cluster.owners().into_iter().zip(&planned).filter(|(owner, _)| *owner == newcomer);
+        let (warm, cold): (Vec<_>, Vec<_>) = gained.partition(|(owner, planned)| owner == *planned);
+        // Evening out the shares may shift an arc by half of its length.
+        assert!(2 * warm.len() > cold.len(), "{newcomer}: {} warm, {} cold", warm.len(), cold.len());
+    }
+}
+
+#[test]
+fn newcomers_that_arrive_one_by_one_are_spaced_as_if_they_came_together() {
+    let (mut placer, before) = (Placer::new(true), Cluster::new(1024, 24));
+    before.with(&mut placer, &["x"]);
+    assert_eq!(
+        before.with(&mut placer, &["x", "y"]).ownership,
+        before.with(&mut Placer::new(true), &["x", "y"]).ownership
+    );
 }
 
 #[test]
@@ -108,7 +132,7 @@ fn in_a_rolling_restart_each_worker_gets_its_arc_back() {
     let mut cluster = first.clone();
     for worker in 0..6 {
         placer.remember(cluster.members());
-        cluster = cluster.without(&[worker]).unwrap().with(&placer, &[first.names[worker]]);
+        cluster = cluster.without(&[worker]).unwrap().with(&mut placer, &[first.names[worker]]);
         let moved = first.owners().into_iter().zip(cluster.owners()).filter(|(old, new)| old != new).count();
         assert!(moved <= 1024 / 50, "{moved} have moved after the restart of {worker}");
     }
@@ -116,10 +140,10 @@ fn in_a_rolling_restart_each_worker_gets_its_arc_back() {
 
 #[test]
 fn scattered_shares_become_arcs_at_the_next_join() {
-    let scattered = Cluster::new(1024, 3).with(&Placer::new(false), &["x"]);
+    let scattered = Cluster::new(1024, 3).with(&mut Placer::new(false), &["x"]);
     assert!(!scattered.has_one_arc_each());
     assert!(scattered.cold_owners(&scattered.without(&[3]).unwrap()).is_empty());
-    assert!(scattered.with(&Placer::new(true), &["y"]).has_one_arc_each());
+    assert!(scattered.with(&mut Placer::new(true), &["y"]).has_one_arc_each());
 }
 
 #[test]
@@ -172,11 +196,11 @@ fn the_loss_of_one_zone_of_three_gives_each_survivor_half_as_much_again_and_noth
 fn in_whatever_order_workers_join_zones_alternate_if_they_can_and_second_homes_are_in_another() {
     for order in 0..3usize.pow(6) {
         let zones = String::from_iter((0..6).map(|nth| ['a', 'b', 'c'][order / 3usize.pow(nth) % 3]));
-        let (placer, names) = in_zones(&zones);
+        let (mut placer, names) = in_zones(&zones);
         let founded = Cluster { ownership: placer.first_ownership(120, &names), names: names.clone() };
         let first = Cluster { ownership: placer.first_ownership(120, &names[..1]), names: names[..1].to_vec() };
-        let together = first.with(&placer, &names[1..]);
-        let in_turn = names[1..].iter().fold(first, |cluster, name| cluster.with(&placer, &[name]));
+        let together = first.with(&mut placer, &names[1..]);
+        let in_turn = names[1..].iter().fold(first, |cluster, name| cluster.with(&mut placer, &[name]));
         let largest_zone = ['a', 'b', 'c'].map(|zone| zones.matches(zone).count()).into_iter().max().unwrap();
         for cluster in [founded, together, in_turn] {
             let has_clash = ["aa", "bb", "cc"].iter().any(|pair| cluster.zones().repeat(2).contains(pair));
