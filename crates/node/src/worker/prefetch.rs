@@ -50,8 +50,9 @@ impl Shared {
     }
 
     async fn warm(self: Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
-        let (mut prefetcher, mut gauge) = (Prefetcher::new(self.host.store.in_background()), Gauge::default());
-        let began = Instant::now();
+        let (store, is_newcomer) = (self.host.store.in_background(), self.assignment().is_err());
+        let mut prefetcher = if is_newcomer { Prefetcher::largest_first(store) } else { Prefetcher::new(store) };
+        let (mut gauge, began) = (Gauge::default(), Instant::now());
         loop {
             let outcome = tokio::select! {
                 biased;

@@ -31,6 +31,8 @@ pub struct Prefetcher {
     manifests: Vec<Arc<Manifest>>,
     /// The segments that it wanted, those of small runs first.
     wanted: Vec<Stored>,
+    /// See [`Self::largest_first`].
+    fetches_largest_first: bool,
 }
 
 /// The bytes that one fetch was to have in the cache, and those of them that were not there.
@@ -48,7 +50,14 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store: store.for_prefetching(), spared: BTreeMap::new(), manifests: Vec::new(), wanted: Vec::new() }
+        let (spared, manifests, wanted) = Default::default();
+        Self { store: store.for_prefetching(), spared, manifests, wanted, fetches_largest_first: false }
+    }
+
+    /// One for a worker that serves nothing until it has everything. Merges replace small runs within seconds, so a fetch that
+    /// began with those would gain on the commits only by what its link carries beyond their writes.
+    pub fn largest_first(store: Store) -> Self {
+        Self { fetches_largest_first: true, ..Self::new(store) }
     }
 
     /// Fills the free part of the memory cache with what the last fetch wanted, for `max_time` at most.
@@ -91,17 +100,24 @@ impl Prefetcher {
         }
         runs.sort_by_cached_key(|run| run.iter().map(|(extent, ..)| extent.len).sum::<u64>());
 
-        let (mut free_bytes, mut spared, mut cold) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
-        let (mut cold_bytes, mut left_bytes, mut by_owner) = (0, 0, BTreeMap::<_, Vec<_>>::new());
+        let (mut free_bytes, mut spared, mut missing) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
         self.wanted.clear();
         for (extent, entry, owner) in runs.into_iter().flatten() {
             let Some(left) = free_bytes.checked_sub(extent.len) else { break };
             free_bytes = left;
             self.wanted.extend(entry.segment());
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
-            if store.is_local(entry) {
-                continue;
-            } else if cold_bytes < max_bytes {
+            missing.extend((!store.is_local(entry)).then_some((extent, entry, owner)));
+        }
+        self.spared = spared;
+        if self.fetches_largest_first {
+            missing.reverse();
+        }
+
+        let (mut cold, mut by_owner) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut cold_bytes, mut left_bytes) = (0, 0);
+        for (extent, entry, owner) in missing {
+            if cold_bytes < max_bytes {
                 cold.extend(entry.segment());
                 by_owner.entry(owner).or_default().push(extent);
                 cold_bytes += extent.len;
@@ -109,7 +125,6 @@ impl Prefetcher {
                 left_bytes += extent.len;
             }
         }
-        self.spared = spared;
 
         let began = Instant::now();
         for (owner, extents) in by_owner {
