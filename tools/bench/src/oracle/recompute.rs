@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
@@ -18,6 +19,8 @@ use crate::workload::{
 
 const DELETED: u32 = u32::MAX;
 const CHUNK_ROWS: u64 = 1 << 18;
+/// How many rows go through each step of a query together, so that the cache misses of their joins overlap.
+const BATCH_ROWS: usize = 256;
 const SHARDS: usize = 251;
 
 type Pair = [i64; 2];
@@ -115,10 +118,10 @@ impl Source<'_> {
     fn rows(&self, shape: &Shape) -> Vec<Row> {
         match shape {
             Shape::Rows(terms) => {
-                self.chunks().flat_map_iter(|chunk| chunk.map(|row| self.terms(terms, row))).collect()
+                self.chunks().flat_map_iter(|chunk| chunk.map(|row| self.terms(terms, &row))).collect()
             }
             Shape::Groups(keys, aggregates) => {
-                let alone = |row| {
+                let alone = |row: &Match| {
                     padded(aggregates.iter().map(|aggregate| match *aggregate {
                         Aggregate::Count => 1,
                         Aggregate::Sum(term) | Aggregate::Min(term) | Aggregate::Max(term) => self.term(term, row),
@@ -134,20 +137,21 @@ impl Source<'_> {
                         };
                     }
                 };
-                let pairs = self.chunks().map(|chunk| chunk.map(|row| (self.terms(keys, row), alone(row))));
+                let pairs = self.chunks().map(|chunk| chunk.map(|row| (self.terms(keys, &row), alone(&row))));
                 group(pairs, merge)
                     .map(|(key, totals)| padded(key[..keys.len()].iter().copied().chain(totals)))
                     .collect()
             }
             Shape::TopThree { group: key, by } => {
                 // Absent places sort last.
-                let alone = |row| [Some((self.value(*by, row), Reverse(self.value(by.table.id(), row)))), None, None];
+                let alone =
+                    |row: &Match| [Some((self.value(*by, row), Reverse(self.value(by.table.id(), row)))), None, None];
                 let merge = |top: &mut [_; 3], other: [_; 3]| {
                     let mut both = [*top, other];
                     both.as_flattened_mut().sort_unstable_by_key(|&place| Reverse(place));
                     *top = both[0];
                 };
-                let pairs = self.chunks().map(|chunk| chunk.map(|row| ([self.value(*key, row), 0], alone(row))));
+                let pairs = self.chunks().map(|chunk| chunk.map(|row| ([self.value(*key, &row), 0], alone(&row))));
                 let places = group(pairs, merge).flat_map(|([key, _], top)| {
                     top.into_iter().flatten().map(move |(by, Reverse(id))| [key, id, by, 0])
                 });
@@ -172,7 +176,7 @@ impl Source<'_> {
     fn count_distinct(&self, terms: &[Term]) -> Vec<Row> {
         let chunks = Vec::from_par_iter(self.chunks().map(|chunk| {
             let mut parts = vec![Vec::new(); SHARDS];
-            chunk.map(|row| self.terms(terms, row)).for_each(|pair| parts[shard_of(pair)].push(pair));
+            chunk.map(|row| self.terms(terms, &row)).for_each(|pair| parts[shard_of(pair)].push(pair));
             Vec::from_iter(parts.iter().map(|part| Box::<[Pair]>::from(&part[..])))
         }));
         let shards = (0..SHARDS).into_par_iter().map(|shard| {
@@ -183,24 +187,37 @@ impl Source<'_> {
     }
 
     fn chunks(&self) -> impl ParallelIterator<Item = impl Iterator<Item = Match>> {
-        let keys = self.from.keys;
-        (0..keys.div_ceil(CHUNK_ROWS))
-            .into_par_iter()
-            .map(move |chunk| (chunk * CHUNK_ROWS..keys.min((chunk + 1) * CHUNK_ROWS)).filter_map(|key| self.find(key)))
+        (0..self.from.keys.div_ceil(CHUNK_ROWS)).into_par_iter().map(|chunk| {
+            let starts = (chunk * CHUNK_ROWS..self.from.keys.min((chunk + 1) * CHUNK_ROWS)).step_by(BATCH_ROWS);
+            starts.flat_map(|start| self.find(start..start + BATCH_ROWS as u64))
+        })
     }
 
-    fn find(&self, key: u64) -> Option<Match> {
-        let mut row = [self.from.get(key)?; Table::ALL.len()];
-        for (on, table, contents) in &self.joins {
-            row[*table as usize] = contents.get(self.workload.drawn(*on, row[on.table as usize]) as u64)?;
+    /// The rows that come of these keys. Each test is made as soon as its tables are joined.
+    fn find(&self, keys: Range<u64>) -> Vec<Match> {
+        let mut rows = Vec::with_capacity(BATCH_ROWS);
+        rows.extend(keys.filter_map(|key| self.from.get(key)).map(|stamp| [stamp; Table::ALL.len()]));
+        let (early, late): (Vec<_>, Vec<_>) = self.query.filter.iter().partition(|it| reads_only(it, self.query.from));
+        early.into_iter().for_each(|condition| keep(&mut rows, |row| self.passes(condition, row)));
+        for &(on, table, contents) in &self.joins {
+            for row in &mut rows {
+                row[table as usize].key = self.workload.drawn(on, row[on.table as usize]) as u64;
+            }
+            rows.retain_mut(|row| contents.get(row[table as usize].key).map(|it| row[table as usize] = it).is_some());
         }
-        let passes = self.query.filter.iter().all(|condition| self.passes(condition, row));
-        (passes && self.slice.is_none_or(|slice| slice.contains(self.value(slice.by, row)))).then_some(row)
+        late.into_iter().for_each(|condition| keep(&mut rows, |row| self.passes(condition, row)));
+        if let Some(slice) = self.slice {
+            keep(&mut rows, |row| slice.contains(self.value(slice.by, row)));
+        }
+        rows
     }
 
-    fn passes(&self, condition: &Condition, row: Match) -> bool {
+    fn passes(&self, condition: &Condition, row: &Match) -> bool {
         match condition {
-            Condition::Between(field, range) => range.contains(&self.value(*field, row)),
+            Condition::Between(field, range) => {
+                let value = self.value(*field, row);
+                (*range.start() <= value) & (value <= *range.end())
+            }
             Condition::In(field, values) => values.contains(&self.value(*field, row)),
             Condition::NotIn(field, values) => self.known(*field, row).is_some_and(|value| !values.contains(&value)),
             Condition::IsNull(field) => self.known(*field, row).is_none(),
@@ -208,11 +225,11 @@ impl Source<'_> {
         }
     }
 
-    fn terms<const N: usize>(&self, terms: &[Term], row: Match) -> [i64; N] {
+    fn terms<const N: usize>(&self, terms: &[Term], row: &Match) -> [i64; N] {
         padded(terms.iter().map(|&term| self.term(term, row)))
     }
 
-    fn term(&self, term: Term, row: Match) -> i64 {
+    fn term(&self, term: Term, row: &Match) -> i64 {
         let known = |field| self.known(field, row);
         let value = match term {
             Term::Field(field) => known(field),
@@ -229,13 +246,35 @@ impl Source<'_> {
     }
 
     /// A value, unless it is NULL.
-    fn known(&self, field: Field, row: Match) -> Option<i64> {
+    fn known(&self, field: Field, row: &Match) -> Option<i64> {
         Some(self.value(field, row)).filter(|&value| value != NULL)
     }
 
-    fn value(&self, field: Field, row: Match) -> i64 {
+    #[inline(always)]
+    fn value(&self, field: Field, row: &Match) -> i64 {
         self.workload.value(field, row[field.table as usize])
     }
+}
+
+fn reads_only(condition: &Condition, table: Table) -> bool {
+    match condition {
+        Condition::Between(field, _)
+        | Condition::In(field, _)
+        | Condition::NotIn(field, _)
+        | Condition::IsNull(field) => field.table == table,
+        Condition::Any(choices) => choices.iter().all(|choice| reads_only(choice, table)),
+    }
+}
+
+/// `Vec::retain` without a branch, which a filter on random values would mispredict.
+fn keep(rows: &mut Vec<Match>, passes: impl Fn(&Match) -> bool) {
+    let mut kept = 0;
+    for at in 0..rows.len() {
+        let is_kept = passes(&rows[at]);
+        rows[kept] = rows[at];
+        kept += usize::from(is_kept);
+    }
+    rows.truncate(kept);
 }
 
 fn padded<const N: usize>(mut values: impl Iterator<Item = i64>) -> [i64; N] {

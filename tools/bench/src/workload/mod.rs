@@ -142,6 +142,7 @@ impl Workload {
     }
 
     /// One value of a row.
+    #[inline(always)]
     pub(crate) fn value(&self, field: Field, stamp: Stamp) -> i64 {
         let drawn = self.drawn(field, stamp);
         let is_id = matches!(field.column().draw, Draw::Key | Draw::ShipmentOfPing | Draw::ShipmentOfBid);
@@ -153,10 +154,11 @@ impl Workload {
     }
 
     /// The same, but an id is given as the key of the row that it names.
+    #[inline(always)]
     pub(crate) fn drawn(&self, field: Field, Stamp { key, version }: Stamp) -> i64 {
         let fixed = || hash(hash(self.seed, (field.table as u64) << 8 | field.index as u64), key);
         let fresh = || hash(fixed(), version);
-        let history = self.history(field.table);
+        let history = || self.history(field.table);
         match (self.variant, field.column().draw) {
             // A bid never moves to another shipment.
             (Variant::Nulls | Variant::Diverse, Draw::ShipmentOfBid) if fixed().is_multiple_of(10) => return NULL,
@@ -173,11 +175,11 @@ impl Workload {
             Draw::SeqOfPing => key % PINGS_PER_SHIPMENT,
             // Any that existed when the bid was placed: a shipment is inserted for every three bids.
             Draw::ShipmentOfBid => {
-                let inserted = key.saturating_sub(history) / 3;
+                let inserted = key.saturating_sub(history()) / 3;
                 let expired = if self.variant == Variant::Sliding { inserted } else { 0 };
                 expired + uniform(fixed(), self.shipments + inserted - expired)
             }
-            Draw::Clock => key * 365 * DAY_SECONDS as u64 / history,
+            Draw::Clock => key * 365 * DAY_SECONDS as u64 / history(),
             Draw::Fixed => fixed(),
             Draw::Uniform(low, high) => return low + uniform(fresh(), (high - low + 1) as u64) as i64,
             Draw::Carrier => self.carriers.draw(fresh()),

@@ -107,7 +107,11 @@ impl Shape {
         match self {
             Self::Groups(keys, _) => match keys[..] {
                 [Term::Field(first)] if first.name() == "shipment_id" => Some(first),
-                [Term::Field(first), Term::Field(second)] if second.name().ends_with("_id") => Some(first),
+                [Term::Field(first), Term::Field(second)]
+                    if [first, second].iter().all(|it| it.name().ends_with("_id")) =>
+                {
+                    Some(first)
+                }
                 _ => None,
             },
             Self::Tally { of, column: 0, .. } => of.wide_key(),
