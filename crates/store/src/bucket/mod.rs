@@ -71,9 +71,10 @@ const CLUSTER: &str = "cluster";
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// The most bytes of uploads in flight at each [`Priority`], small ones aside. On a narrow link, more would only make each of them take longer.
 const MAX_UPLOAD_BYTES: u64 = 64 << 20;
-/// The most objects that one request deletes. With their metadata replicas, that makes the 1,000 keys that S3 allows.
-const DELETE_BATCH: usize = 500;
-const DELETE_BATCHES_AT_ONCE: usize = 16;
+/// The most objects that one request deletes. S3 would take 500 with their metadata replicas, but SeaweedFS deletes a request's
+/// keys in turn, and has taken 0.1 s for an object. Many small requests stay far below the timeout, and delete 1,000 a second.
+const DELETE_BATCH: usize = 16;
+const DELETE_BATCHES_AT_ONCE: usize = 128;
 /// In a folder each object takes two threads, for itself and its metadata replica, and some must be left for the log.
 const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 /// The S3 client's own retries, which take a few seconds in all. Its default pauses grow to 15 s, and would outlast an outage.
@@ -614,4 +615,23 @@ pub fn folder_at(location: &str) -> Option<&str> {
 
 fn unavailable(error: impl std::fmt::Display) -> Error {
     SqlState::UNAVAILABLE.error(format!("the store failed: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use seamline_core::Generation;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_deletes_a_requests_keys_in_turn_keeps_up_with_a_large_cluster() {
+        let config = ThrottleConfig { wait_delete_per_call: Duration::from_millis(50), ..ThrottleConfig::default() };
+        let bucket = Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), config)));
+        let objects = Vec::from_iter((0..10_000).map(|sequence| ObjectName::new(Generation(1), 0, sequence)));
+        let began = tokio::time::Instant::now();
+        bucket.delete(&objects).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(10));
+    }
 }
