@@ -46,22 +46,25 @@ pub async fn find_hot_keys<F>(
             sample.rows.columns.truncate(index_candidate.index.key.len());
             // Fewer rows are stored by one worker in a moment.
             index_candidate.hot_keys =
-                if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample) } else { Vec::new() };
+                if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample, 1) } else { Vec::new() };
         }
     }
 }
 
-/// The hashes of the hot keys, by a sample of the keys.
-pub(super) fn hot_keys(Sample { rows, relation_rows, .. }: &Sample) -> Vec<Partition> {
+/// The hashes of the hot keys, by a sample of the keys. Among many `workers`, two workers' shares of the rows are skew too, and each
+/// key with more than one share is spread. An index candidate counts one worker, as it would lose more by not being shared.
+pub(super) fn hot_keys(Sample { rows, relation_rows, .. }: &Sample, workers: usize) -> Vec<Partition> {
+    let (rows_per_hottest_row, rows_per_hot_row) =
+        (ROWS_PER_HOTTEST_ROW.max(workers / 2), ROWS_PER_HOT_ROW.max(workers));
     let mut counts = BTreeMap::<_, usize>::new();
     spread::key_hashes(rows).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
-    let is_skewed = counts.values().any(|count| count * ROWS_PER_HOTTEST_ROW > rows.len());
+    let is_skewed = counts.values().any(|count| count * rows_per_hottest_row > rows.len());
     let has_few_keys =
         |keys: SampledKeys| keys.distinct_in(*relation_rows as f64) * MIN_ROWS_PER_KEY <= *relation_rows as f64;
     if !is_skewed || !SampledKeys::of(&rows.columns).is_some_and(has_few_keys) {
         return Vec::new();
     }
-    counts.into_iter().filter(|(_, count)| count * ROWS_PER_HOT_ROW > rows.len()).map(|(hash, _)| hash).collect()
+    counts.into_iter().filter(|(_, count)| count * rows_per_hot_row > rows.len()).map(|(hash, _)| hash).collect()
 }
 
 impl Lowering<'_> {
@@ -76,5 +79,24 @@ impl Lowering<'_> {
         self.index_candidates.push((index_candidate.clone(), self.next_arrangement()));
         let salt = Transform::SpreadHot { key: top.keys.to_vec(), hot: index_candidate.hot_keys.clone() };
         Some(self.shortlist(rows.clone(), salt, top))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int32Array;
+    use seamline_core::Changes;
+
+    use super::*;
+
+    #[test]
+    fn the_more_workers_there_are_the_more_keys_are_hot() {
+        let keys = [(0, 140), (1, 60), (2, 20)].into_iter().chain((3..198).map(|key| (key, 4)));
+        let keys = Int32Array::from_iter_values(keys.flat_map(|(key, rows)| vec![key; rows]));
+        let rows = Changes { weights: vec![1; keys.len()].into(), columns: vec![Arc::new(keys)] };
+        let sample = Sample { rows, relation_rows: 1_000_000, is_beyond_memory: false };
+        assert_eq!([1, 8, 24, 120].map(|workers| hot_keys(&sample, workers).len()), [0, 0, 2, 3]);
     }
 }

@@ -77,7 +77,7 @@ pub async fn choose_truncations<F>(
                 && Truncated::can_refill(&host.tuning, rows_per_thread, nanos)
                 && it.pays(&keys, host, threads, max_rows)
             {
-                let hot_keys = if it.keys.is_empty() { Vec::new() } else { hot_keys(&keys) };
+                let hot_keys = if it.keys.is_empty() { Vec::new() } else { hot_keys(&keys, workers) };
                 view.truncations.push(Truncation { number, index: it.index, hot_keys });
             }
         }
