@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Bucket, PLACEHOLDER, PROBE, RequestTimes, unavailable};
+use super::{Bucket, PLACEHOLDER, RequestTimes, unavailable};
 use crate::budget::ByteBudget;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
@@ -262,7 +262,7 @@ impl Bucket {
             return is_answering;
         }
         let (began, timeout) = (Instant::now(), self.traffic[direction as usize].timeout(self.priority, 0));
-        let is_stored = unhedged(unpooled.put(&PROBE.into(), vec![0; SAMPLE_BYTES].into())).await.is_ok();
+        let is_stored = unhedged(unpooled.put(&self.probe_path, vec![0; SAMPLE_BYTES].into())).await.is_ok();
         let is_prompt = is_stored && began.elapsed() < timeout;
         if !is_prompt {
             sleep(if is_stored { began.elapsed() * BACKOFF } else { timeout }).await;
@@ -274,8 +274,8 @@ impl Bucket {
     fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
         let probe = move |attempt: Attempt| async move {
             match direction {
-                Direction::Upload => drop(attempt.objects.put(&PROBE.into(), PLACEHOLDER.as_slice().into()).await),
-                Direction::Download => drop(attempt.objects.head(&PROBE.into()).await),
+                Direction::Upload => drop(attempt.objects.put(&self.probe_path, PLACEHOLDER.as_slice().into()).await),
+                Direction::Download => drop(attempt.objects.head(&self.probe_path).await),
             }
             Ok(())
         };

@@ -22,6 +22,7 @@ mod throttle;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
@@ -60,6 +61,9 @@ const OBJECTS: &str = "objects";
 const METADATA_REPLICAS: &str = "spares";
 /// A path outside those folders, at which there is nothing of use.
 const PROBE: &str = "probe";
+/// Over how many such paths the nodes of a bucket spread their probes. A store may serve the requests for one key in turn, and
+/// those of 120 workers then never end. A path for each process would leave an object behind at each restart.
+const PROBE_PATHS: u64 = 256;
 /// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
 const MARKER: &str = "marker";
 /// A folder with the fingerprint that this store gives at each location. Each file is written once. See [`Bucket::equate`].
@@ -94,6 +98,8 @@ pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     /// If it is across a network: the same store, through a new connection for each request.
     unpooled: Option<Arc<dyn ObjectStore>>,
+    /// Where it makes its probes. See [`PROBE_PATHS`].
+    probe_path: Arc<Path>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
     /// The last read of an object that was throttled or broken off: when, of which, and the error.
     last_failed_read: Arc<Mutex<Option<(Instant, ObjectName, String)>>>,
@@ -132,6 +138,7 @@ impl Bucket {
         Self {
             unpooled: None,
             objects,
+            probe_path: Arc::new(PROBE.into()),
             last_failure: Arc::default(),
             last_failed_read: Arc::default(),
             watch: Arc::default(),
@@ -172,7 +179,9 @@ impl Bucket {
             let unpooled = unpooled.with_credentials(pooled.credentials().clone()).build().map_err(unavailable)?;
             let [pooled, unpooled] = [pooled, unpooled].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
             let location = url.trim_end_matches('/').into();
-            return Ok(Self { location, throttles, ..Self::over_network(pooled, unpooled) });
+            let probe_path =
+                Arc::new(format!("probes/{}/{PROBE}", RandomState::new().hash_one(url) % PROBE_PATHS).into());
+            return Ok(Self { location, throttles, probe_path, ..Self::over_network(pooled, unpooled) });
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;

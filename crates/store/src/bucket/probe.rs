@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::damage::is_refusal;
 use super::hedge::SMALL_BYTES;
-use super::{Bucket, OBJECTS, PROBE, unavailable};
+use super::{Bucket, OBJECTS, unavailable};
 use crate::watch::{OVERDUE, Symptom, any_attempt};
 
 impl Bucket {
@@ -48,8 +48,8 @@ impl Bucket {
 
     /// Fails unless the store answers the cheapest of requests within `timeout`.
     pub async fn ping(&self, timeout: Duration) -> Result<()> {
-        let path = PROBE.into();
-        let head = |attempt| self.while_mounted(self.client_for(attempt).head(&path)).map_ok(drop).map(answered);
+        let head =
+            |attempt| self.while_mounted(self.client_for(attempt).head(&self.probe_path)).map_ok(drop).map(answered);
         any_attempt(timeout, false, head).await.map_err(|error| self.failed_probe(error))
     }
 
