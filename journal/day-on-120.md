@@ -9,3 +9,4 @@ Written before the runs. [The rehearsal](rehearsal.md) lost its verdicts, refuse
 2. **120 such workers.** 32 cores can carry neither 3M changes a second nor 5 billion rows. Are all views exact and admitted through the five faults, and how stale do they get
    when the slowest of 120 machines paces each epoch? What grows with the number of workers: the exchange, the leader, the bucket, or the worker with the hottest key?
    The first run added three: is the hottest key's worker still the slowest once top Ns spread that key, do deletions keep up, and does etcd?
+3. **The 120 again,** with the same questions. The first try was given up before its day began, for two faults that only 120 show.
