@@ -229,6 +229,9 @@ impl FailSlow {
     /// A slow link has two ends. The blame goes to one of them if it has no quick link, and half of the other's are quick: among many links,
     /// some are by chance. Two workers have
     /// only its other direction to compare it with, and either may go.
+    ///
+    /// All workers send to a hot key's owner at once, and share its bandwidth. So an end is not to blame if its links together carry as
+    /// much as most quick ones do.
     fn find_narrow(&self, members: Members) -> Option<Verdict> {
         let mut slow = self.transfers.iter().filter(|(_, transfer)| transfer.time >= SLOW_TRANSFER);
         slow.find_map(|(&(sender, receiver), slow)| {
@@ -245,12 +248,40 @@ impl FailSlow {
             let blamed = match (is_quick(&|(from, _)| *from == sender)?, is_quick(&|(_, to)| *to == receiver)?) {
                 (true, false) => receiver,
                 (false, true) => sender,
-                (false, false) if members.len() == 2 && quick.count() > 0 => receiver,
+                (false, false) if members.len() == 2 && quick.clone().count() > 0 => receiver,
                 _ => return None,
             };
+            let is_shared = |(from, to): &(_, _)| if blamed == sender { *from == sender } else { *to == receiver };
+            let shared = self.transfers.iter().filter(|(ends, _)| is_shared(ends)).map(|(_, it)| it);
+            let together =
+                Transfer { bytes: shared.clone().map(|it| it.bytes).sum(), time: shared.map(|it| it.time).max()? };
+            if 2 * quick.clone().filter(|(_, it)| it.rate() > together.rate()).count() < quick.count() {
+                return None;
+            }
             let &(worker, _) = members.iter().find(|(_, process)| *process == blamed)?;
             let why = format!("its link to a peer carries only {:.0} kB a second", slow.rate() / 1e3);
             Some(Verdict { worker, why, needs_trial: true })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the first of 120 workers is left out, if each other sends it 6 MB in this `time`, and each other 2 MB in 0.1 s.
+    fn is_left_out(time: Duration) -> bool {
+        let members = Vec::from_iter((0..120).map(|number| (LinkId(number), Incarnation(number))));
+        let mut fail_slow = FailSlow::default();
+        for (from, to) in (0..120).flat_map(|from| (0..120).map(move |to| (from, to))).filter(|(from, to)| from != to) {
+            let (bytes, time) = if to == 0 { (6_000_000, time) } else { (2_000_000, Duration::from_millis(100)) };
+            fail_slow.transfers.insert((Incarnation(from), Incarnation(to)), Transfer { bytes, time });
+        }
+        fail_slow.find_narrow(&members).is_some()
+    }
+
+    #[test]
+    fn a_hot_keys_owner_is_not_left_out_for_sharing_its_link_among_many_senders() {
+        assert_eq!([3, 100].map(Duration::from_secs).map(is_left_out), [false, true]);
     }
 }
