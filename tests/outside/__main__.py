@@ -30,6 +30,7 @@ parser.add_argument("--brief", action="store_true", help="deal faults from the s
 # journal entry covers it; the nearest is journal/outside-check.md.
 parser.add_argument("--minutes", type=float, default=float("inf"), help="deal no further fault after so long")
 parser.add_argument("--folder", type=Path, help="a new folder for the history and the logs")
+parser.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin on this earlier release, and kill it under load")
 parser.add_argument("--mix", choices=load.MIXES, default="stories", help="which clients there are")
 # This and --only spend a run on fewer clients or kinds of fault; the gain was not measured. Both are off so that every
 # promise is exercised. Turn them on to deal more faults, or to chase one. See journal/outside-check.md.

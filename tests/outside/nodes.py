@@ -78,6 +78,7 @@ class Node(Process):
         argv += ["--secret-file", cluster.folder / "secret"]
         argv += ["--partitions", cluster.partitions] if role == "coordinator" and cluster.partitions else []
         argv += ["--threads", 2, "--memory", f"{MEMORY_MIB}MiB"] if role == "worker" else []
+        argv += ["--external", cluster.folder / "external"] if role == "worker" else []
         if cluster.bucket:
             targets |= {"store": cluster.bucket.port, "log": cluster.bucket.etcd_port}
             environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{port + 5}", "AWS_SKIP_SIGNATURE": "true"}
@@ -109,7 +110,7 @@ class Nodes:
         self.ports = [node.port for node in self.all if node.role == "worker"]
 
     def __enter__(self):
-        self.folder.mkdir(exist_ok=True)
+        (self.folder / "external").mkdir(parents=True, exist_ok=True)
         (self.folder / "password").write_text(PASSWORD)
         (self.folder / "secret").write_text(SECRET)
         for process in [*self.links(), *self.all[:-SPARE_WORKERS]]:

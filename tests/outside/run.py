@@ -24,6 +24,7 @@ from .load.changes import USER_PASSWORD
 from .nemesis import RECOVERY_LIMIT_S, Nemesis
 from .nodes import MEMORY_MIB, PASSWORD, SECRET, Nodes
 from .towers import TOWERS
+from .upgrade import Upgrade
 
 RESTORED_BACKUPS = 2
 #: For some eighty statements, on a crowded machine.
@@ -158,14 +159,20 @@ def record(options, folder):
             stack.enter_context(small_disk(nodes.store))
         run = SimpleNamespace(history=history, seed=options.seed, ports=nodes.ports, upstream=upstream, store=nodes.store)
         run.producers, run.backups, run.mix = queries.PRODUCERS, folder / "backups", options.mix
+        run.external = folder / "external"
         run.last_call = folder / "last-call"  # Once this file exists, no fault or large request begins.
         run.environment = bucket.flags()["environment"] if bucket else {}
         kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind in load.MIXES[run.mix] - {*options.without}}
         jobs = [(load.repeat, run, name, function) for function, names in kinds.values() for name in names]
         endless = ("producer", "subscriber", "upstream_writer", "publisher", "bulk_subscriber")
+        upgrade = Upgrade(nodes, options.upgrade_from)
         with nodes, watched(nodes, recorder):
             assert finishes(load.prepare, Client(run, "prepare"), limit_s=PREPARING_LIMIT_S), f"the cluster did not start: see {folder}"
-            with processes(*jobs):
+            early = [job for job in jobs if job[2].startswith(Upgrade.WRITERS) or job[2] in queries.PRODUCERS]
+            with contextlib.ExitStack() as clients:
+                clients.enter_context(processes(*early))
+                upgrade.run(run, recorder, chance, finishes)
+                clients.enter_context(processes(*(job for job in jobs if job not in early)))
                 time.sleep(5)
                 nemesis = Nemesis(nodes, upstream, recorder, chance, options)
                 hauled = lambda: "hauler" not in kinds or await_hauler(run, nemesis)

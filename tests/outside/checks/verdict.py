@@ -5,7 +5,7 @@ import itertools
 import re
 from collections import Counter, defaultdict
 
-PROMISES = range(1, 82)
+PROMISES = range(1, 91)
 SHOWN_PER_PROMISE = 8
 #: Violations whose descriptions begin alike for so long, numbers aside, are shown as one.
 LIKENESS_CHARS = 110

@@ -5,7 +5,8 @@ import traceback
 
 from .. import queries
 from ..client import Client
-from . import changes, crossings, heavy, neighbours, probes, rebuilds, refusals, streams, views, writes
+from . import alerts, changes, crossings, deployments, files, heavy, neighbours, probes, rebuilds, refusals, streams
+from . import topics, transactions, views, writes
 
 #: Each function, and the names of the clients that run it.
 CLIENTS = {
@@ -26,16 +27,23 @@ CLIENTS = {
         (2, [heavy.bulk_reader, rebuilds.mason, rebuilds.rebuilder]),
         (4, [rebuilds.surveyor, rebuilds.tower_subscriber]),
         (1, [rebuilds.tower_receiver, neighbours.stager, neighbours.stage_watcher, refusals.gambler]),
-        (3, [probes.prober]),
+        (3, [probes.prober, transactions.banker]),
+        (1, [transactions.bank_auditor, transactions.scribbler, files.loader, files.load_watcher, alerts.scraper]),
+        (1, [deployments.deployer, deployments.visitor, deployments.stagehand, deployments.grantor]),
+        (2, [topics.courier]),
     ]
     for function in functions
 }
 TOWER_CLIENTS = {"mason", "rebuilder", "surveyor", "tower_subscriber", "tower_receiver"}
+FEATURE_CLIENTS = {"banker", "bank_auditor", "scribbler", "loader", "load_watcher", "deployer", "visitor", "stagehand", "grantor", "courier"}
 #: All clients together need more than a few cores, so a run takes one of these.
 MIXES = {
-    "stories": set(CLIENTS) - TOWER_CLIENTS - {"stager", "stage_watcher"},
+    "stories": set(CLIENTS) - TOWER_CLIENTS - FEATURE_CLIENTS - {"stager", "stage_watcher"},
     "towers": TOWER_CLIENTS
     | {"stager", "stage_watcher", "gambler", "producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor"}
+    | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
+    "features": FEATURE_CLIENTS
+    | {"producer", "bad_producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor", "scraper"}
     | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
     "all": set(CLIENTS),
 }
@@ -106,7 +114,8 @@ def prepare(client):
         f"CREATE SINK out FROM progress {upstream.source('received')}",
         f"CREATE SINK bulk_out FROM bulk_joined {upstream.source('bulk_received')}",
         f"CREATE SINK all_out FROM events {upstream.source('received_events')[:-1]}, primary_key = 'id')",
-        *(rebuilds.definitions(upstream) if client.run.mix != "stories" else []),
+        *(rebuilds.definitions(upstream) if client.run.mix in ("towers", "all") else []),
+        *(transactions.DEFINITIONS + files.DEFINITIONS if client.run.mix in ("features", "all") else []),
     ]:
         call = client.insist("prepare", statement)
         assert call.ok, call

@@ -50,7 +50,8 @@ def pedant(client, _):
     with client.call("look", promise=81, allowed=[[[8, "a"]]], about="a prepared statement in binary") as call:
         cursor = client.connection.execute("SELECT count(*), %b::text FROM counters WHERE id > %b", ["a", 0], binary=True)
         call.rows = [list(row) for row in cursor]
-    for statement in "COPY jobs FROM '/etc/passwd'", "COPY jobs TO PROGRAM 'true'", "SELECT pg_read_file('/etc/passwd')":
+    secret = client.random.choice([client.run.external.with_name("secret"), client.run.external / "../secret"])
+    for statement in f"COPY jobs FROM '{secret}'", "COPY jobs TO PROGRAM 'true'", f"SELECT pg_read_file('{secret}')":
         client.insist("refusal", statement, promise=77, expecting=["0A000", "42883", "42501"])
     time.sleep(2)
 

@@ -116,8 +116,8 @@ def producer(client):
 
 
 def bad_producer(client, number):
-    """Sends a gap, a NULL key, or a batch on a stream that has been fenced."""
-    name, kind, streams = f"bad-{number}", client.random.choice(["gap", "null", "fenced"]), []
+    """Sends a gap, a NULL key, other rows under an old offset, or a batch on a stream that has been fenced."""
+    name, kind, streams = f"bad-{number}", client.random.choice(["gap", "null", "fenced", "other"]), []
     with contextlib.suppress(pa.ArrowException):
         for offset in [1, 2] if kind == "fenced" else [1]:
             streams.append(Stream(client, "refusals", name))
@@ -125,8 +125,9 @@ def bad_producer(client, number):
             if not streams[-1].answer():
                 break
         else:
-            streams[0].send(2 if kind == "null" else 3, [[number, True], [None if kind == "null" else -1, False]])
-            streams[0].answer()
+            streams[0].send({"null": 2, "other": 1}.get(kind, 3), [[number, True], [None if kind == "null" else -1, False]])
+            answer = streams[0].answer()
+            client.recorder.note("trespass", promise=45 if kind == "other" else 46, about=f"a bad batch is acknowledged: {kind}", succeeded=bool(answer))
             client.insist("look", "FLUSH", "SELECT id FROM refusals WHERE is_bad", promise=46, allowed=[[]], about=kind)
     for stream in streams:
         with contextlib.suppress(pa.ArrowException):
