@@ -62,6 +62,13 @@ LIES = [
     (48, "tide_read", None, lambda it: {"view_row": [it.view_row[0] + 1, it.view_row[1]]}),
     (51, "tower_subscribed", None, other_digests),
     (54, "tower_received", None, other_digests),
+    # These need the mix `features`.
+    (2, "exported", None, lambda it: {"rows": one_more(it.rows)}),
+    (87, "look", lambda it: it.promise == 87 and it.statements, lambda it: {"rows": [[it.rows[0][0] + 2]]}),
+    (88, "look", lambda it: it.promise == 88, lambda it: {"rows": [[0, 0]]}),
+    (89, "look", lambda it: it.promise == 89 and it.rows, lambda it: {"rows": one_more(it.rows)}),
+    (90, "transferred", lambda it: it.committed, lambda it: {"committed": False}),
+    (90, "messages", lambda it: it.topic == "progress_out" and it.messages, lambda it: {"messages": [[at, [0]] for at, _ in it.messages]}),
 ]
 
 

@@ -74,6 +74,8 @@ def gather(history):
         yield Answer(promises, call, offsets_in(call.progress), queries.progress(version_in(call.progress)), call.progress)
     for call in history.ok("copied"):
         yield Answer([41], call, offsets_in(call.rows), queries.progress(0), call.rows)
+    for call in history.all("exported"):
+        yield Answer([2], call, offsets_in(call.rows), queries.progress(0), call.rows)
 
 
 def check(history, verdict):

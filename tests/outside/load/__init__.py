@@ -30,12 +30,13 @@ CLIENTS = {
         (3, [probes.prober, transactions.banker]),
         (1, [transactions.bank_auditor, transactions.scribbler, files.loader, files.load_watcher, alerts.scraper]),
         (1, [deployments.deployer, deployments.visitor, deployments.stagehand, deployments.grantor]),
-        (2, [topics.courier]),
+        (1, [topics.courier, topics.listener, files.exporter]),
     ]
     for function in functions
 }
 TOWER_CLIENTS = {"mason", "rebuilder", "surveyor", "tower_subscriber", "tower_receiver"}
 FEATURE_CLIENTS = {"banker", "bank_auditor", "scribbler", "loader", "load_watcher", "deployer", "visitor", "stagehand", "grantor", "courier"}
+FEATURE_CLIENTS |= {"listener", "exporter"}
 #: All clients together need more than a few cores, so a run takes one of these.
 MIXES = {
     "stories": set(CLIENTS) - TOWER_CLIENTS - FEATURE_CLIENTS - {"stager", "stage_watcher"},

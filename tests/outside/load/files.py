@@ -1,11 +1,14 @@
 """`COPY` from files, and to them."""
 
+import contextlib
 import shutil
+import sqlite3
 import time
 
 import pyarrow as pa
 from pyarrow import csv, parquet
 
+from .. import queries
 from .transactions import outcomes
 
 FILES, ROWS_OF_A_FILE, MAX_LOADS = 4, 15_000, 4
@@ -53,3 +56,16 @@ def load_watcher(client, _):
     source = client.random.choice([view, f"({LOADS.replace('loaded', table)}) x"])
     client.insist("look", f"SELECT * FROM {source} WHERE (n, s) <> {tuple(WHOLE)}", promise=89, allowed=[[]])
     time.sleep(0.3)
+
+
+def exporter(client, number):
+    """Exports the table that the streams feed. Its files must add up to one epoch."""
+    folder = client.run.external / f"export-{number}"
+    if client.attempt("export", f"COPY (SELECT * FROM events) TO '{folder}/' (FORMAT parquet)").ok:
+        with contextlib.closing(sqlite3.connect(":memory:")) as database:
+            database.execute("CREATE TABLE events (id, producer, seq, g, v, note)")
+            rows = zip(*parquet.read_table(folder).to_pydict().values(), strict=True)
+            database.executemany("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?)", rows)
+            client.recorder.note("exported", rows=database.execute(queries.progress(0)).fetchall())
+    shutil.rmtree(folder, ignore_errors=True)
+    time.sleep(1)

@@ -55,6 +55,7 @@ def banker(client, number):
         client.recorder.note("look", promise=promise, rows=call.own, allowed=[made + 1], about="its own writes")
     allowed = outcomes(call, [[made]], [[made + (not is_undone)]])
     [[client.transfers]] = client.insist("look", mine, promise=promise, allowed=allowed, about=[how, call.error]).rows
+    client.recorder.note("transferred", number=number, committed=client.transfers > made)
     time.sleep(0.2)
 
 
@@ -83,5 +84,3 @@ def scribbler(client, number):
     other.insist("refusal", f"SELECT * FROM {name}", promise=73, expecting=["42P01"])
     other.disconnect()
     client.disconnect()
-    while client.insist("listing", f"SELECT 1 FROM pg_class WHERE relname = '{name}'").rows:
-        time.sleep(1)
