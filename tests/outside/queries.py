@@ -16,6 +16,8 @@ VIEWS = {
     "orphans": "SELECT g, count(*) AS n FROM events e WHERE NOT EXISTS (SELECT 1 FROM groups r WHERE r.g = e.g) GROUP BY g",
     "ranged": "SELECT r.g, count(*) AS n FROM groups r JOIN events e ON e.g = r.g AND e.v < r.weight * 100 GROUP BY r.g",
     "paired": "SELECT a.producer, count(*) AS n, sum(b.v) AS s FROM events a JOIN events b ON b.id = a.v GROUP BY a.producer",
+    "above_average": "SELECT e.g, count(*) AS n FROM events e JOIN (SELECT g, avg(v) AS a FROM events GROUP BY g) s ON s.g = e.g "
+    "WHERE e.v > s.a GROUP BY e.g",
     "leaders": "SELECT id, v FROM events ORDER BY v DESC, id LIMIT 10",
     "ranked": "SELECT g, id FROM (SELECT g, id, row_number() OVER (PARTITION BY g ORDER BY v, id) AS k FROM events) x WHERE k = 2",
     "filtered": "SELECT id, v, note FROM events WHERE v < 8",
