@@ -104,7 +104,7 @@ def grantor(client, number):
         f"COPY {table} FROM '{client.run.external}/none.csv'",
         f"COPY {table} TO '{client.run.external}/theirs/' (FORMAT parquet)",
     ]
-    tries(client.random.choice([f"DELETE FROM {table}", f"DROP TABLE {table}", "SELECT * FROM totals", *copies[:1]]))
+    tries(client.random.choice([f"DELETE FROM {table}", f"DROP TABLE {table}", "SELECT * FROM totals", *copies]))
     tries(read, [[[1]]])
     client.insist(
         "ddl", client.random.choice([f"REVOKE SELECT ON {table} FROM {group}", f"REVOKE {group} FROM {user}"])

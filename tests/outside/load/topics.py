@@ -77,7 +77,9 @@ def create_sink(client, broker, relation, key):
     topic = f"{relation}_out"
     broker.create(topic, 4)
     options = broker.source(topic, primary_key=key)
-    client.insist("ddl", f"CREATE SINK IF NOT EXISTS {topic} FROM {relation} {options}")
+    create = f"CREATE SINK IF NOT EXISTS {topic} FROM {relation} {options}"
+    while client.insist("ddl", create, expecting=["55006"]).error == "55006":  # It is being replaced.
+        time.sleep(0.5)
     return Readback(broker, topic)
 
 
