@@ -5,10 +5,9 @@ import json
 import time
 from functools import partial
 
+from harness.kafka import Mock
 from harness.readback import Readback
 from harness.registry import Registry
-
-from harness.kafka import Mock
 
 from ..nemesis import RECOVERY_LIMIT_S
 
