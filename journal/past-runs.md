@@ -592,3 +592,21 @@ The checks read views of 70M and 88M rows. Each column is one run, from empty ma
 The last run's first check failed with a clear error, as SeaweedFS had lost a volume when it compacted it after its disk had filled.
 Views' state alone was larger than the machines' memory only in an earlier run, which was stopped unchecked.
 [The journal](beyond-memory.md) has that and the other earlier runs, which reached 35 s, and the causes.
+
+## Limits that earlier builds showed
+
+- Admission counts a view's processor time when it is created, but not its waits for the store, its merges, or what it will cost once its tables have grown. In [eight runs each](five-seconds.md#runs-to-their-end) on two threads,
+  private views at 70% of capacity went over the 5 s in seven, by up to 30 s; 32 private views in turn in five, by up to 22 s; and a jump to 90% in one, barely. A slow store, and 70% with no new view, stayed within them.
+- After a minute's overload, a cluster at 70% of capacity took two minutes to catch up in one run, and was still falling behind after three in the other.
+- With tables somewhat larger than `--memory`, views that are built under a heavy load took twice as long at `989a164` as at `ddf6b6f`, which used all of the machine's memory
+  ([figures](cache-costs.md#the-problem)). The cause is only partly known. There, a jump to 90% of capacity has cost 14.5 s of staleness.
+- When last run on 120 machines, a core backfilled at 57% of its rate on 8. Starting 64 views at once keeps the 5 seconds on
+  8 workers, but has cost 5.7 s on 120 that shared 24 machines ([figures](past-runs.md#scale)).
+- With 900 views on 8 machines, a lost worker or leader has cost up to 5.4 s of staleness, or 4.6 s with `--commit-every 3` ([the runs](failover.md)).
+- During backfills, one read of a key in a hundred has taken over 30 ms on 8 machines, and 11 ms on one ([figures](past-runs.md#with-900-views)).
+- When one of SeaweedFS's three machines lost power, commits stopped for 51 to 100 s, which is 15 to 40 s longer than the bucket was out
+  ([the runs](real-machines.md#with-subscribers), at `d2961d1` and before). Requests on dead connections [are now made again](bugs/timeouts-for-whole-requests.md), and on one machine commits
+  resume within 10 s. Real machines have not been tried since.
+- Among 120 workers, commits resumed 13 s after one was destroyed ([the runs](past-runs.md#scale), at `43b2e6d`). That has not been run again either.
+- **A needless recovery** in the simulation's seed 2000045, at `00dbe26`. That seed now draws another history, and passes.
+- **A view was refused** for the size of one row's output in the SQL fuzzer's seed 356216406, [before `2233ae8`](ties.md#the-fuzzer). That seed passes, there and at `be624ef`.

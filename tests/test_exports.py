@@ -3,6 +3,7 @@
 import datetime
 import os
 import signal
+import time
 from decimal import Decimal
 
 import psycopg
@@ -11,7 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from harness import in_background, refused, until
+from harness import in_background, known_issue, refused, until
 from harness.bucket import Bucket
 from harness.producer import churn
 from shop import orders
@@ -116,6 +117,15 @@ def test_nothing_is_replaced_or_written_outside_the_external_places(cluster, fol
         with refused(sqlstate):
             cluster.sql(statement)
     assert list(outside.iterdir()) == [] and pq.read_table(folder / "a").to_pylist() == [{"n": 1}]
+
+
+@known_issue("a query of wide computed values runs out of memory if its client pauses", strict=False)
+def test_a_client_may_pause_while_it_reads_wide_computed_values(launch):
+    cluster, wide = launch(workers=1, memory="128MiB"), " || ".join(f"md5((n + {n})::text)" for n in range(16))
+    statement = f"COPY (SELECT n, {wide} FROM generate_series(1, 300000) n) TO STDOUT"
+    with cluster.connect() as connection, connection.cursor().copy(statement) as copy:
+        time.sleep(3)
+        assert sum(1 for _ in copy) == 300_000
 
 
 def test_a_copy_to_a_bucket_that_is_larger_than_the_memory_stays_within_it(stack, launch, folder):
