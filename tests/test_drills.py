@@ -5,6 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import Upstream, known_issue
@@ -114,6 +115,17 @@ def test_900_views_keep_the_five_seconds_for_an_hour():
 def test_machines_come_and_go_within_the_five_seconds(disturbance):
     size = "--workers 6 --threads 1 --rows 6000000 --standing 300 --views lane_market --check-one-copy"
     assert_the_benchmark_keeps_the_five_seconds(f"{size} --scenario disturbed --disturbance {disturbance}")
+
+
+@long
+@pytest.mark.skipif("LARGE_CLUSTER" not in os.environ, reason="set LARGE_CLUSTER to the URL of a cluster as in docs/large-runs.md")
+@known_issue("on 24 machines faults make views late, and on 120 most new views never become ready", strict=False)
+def test_the_whole_day_on_many_machines():
+    url = os.environ["LARGE_CLUSTER"]
+    with psycopg.connect(url, autocommit=True) as session:
+        (workers,) = session.execute("SELECT count(*) FROM seamline.nodes WHERE partitions > 0").fetchone()
+    size = f"--rows {workers * 42_000_000} --rate {workers * 25_000} --producers {max(workers // 4, 1)} --standing 900"
+    assert_the_benchmark_keeps_the_five_seconds(f"--connect {url} {size} --scenario whole-day --seconds 792 --load-seconds 794")
 
 
 @long
