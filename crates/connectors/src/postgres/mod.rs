@@ -143,7 +143,7 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         // For this purpose, so that it fails if the user may not replicate.
         let mut connection = Connection::open(database, Purpose::Replication).await?;
         has_connected = true;
-        standby::check(&mut connection).await?;
+        standby::verdict(&mut connection).await?.map_err(|refusal| invalid(refusal.message))?;
         if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
             return Err(invalid("the database must run with wal_level = logical"));
         }

@@ -16,14 +16,19 @@ use crate::job::DOWN;
 
 /// Fails if the server is a standby, or would take Seamline for its synchronous one.
 pub async fn check(connection: &mut Connection) -> Result<()> {
+    verdict(connection).await?
+}
+
+/// The same, where the outer error says that the server could not be asked.
+pub async fn verdict(connection: &mut Connection) -> Result<Result<()>> {
     let row = connection.query("SELECT pg_is_in_recovery(), current_setting('synchronous_standby_names')").await?;
-    match &row.concat()[..] {
+    Ok(match &row.concat()[..] {
         [is_standby, _] if is_standby == "t" => Err(DOWN.error(
             "the server is a standby, on which no table can be published: have the url lead to its primary, or promote it",
         )),
         [_, names] => check_synchronous_names(names),
         _ => Err(violation()),
-    }
+    })
 }
 
 /// Fails if this value of `synchronous_standby_names` matches Seamline's stream.
