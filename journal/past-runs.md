@@ -3,6 +3,19 @@
 Each figure here is true only of the commit that it names. [BENCHMARKS.md](../BENCHMARKS.md) has today's.
 Unless stated, the cluster is 4 workers of 2 threads on 8 cores, with 100,000 changes a second and 30 standing views.
 
+## Runs that ran out of memory
+
+At `78d33489`, up to six benchmarks shared a machine of 128 GiB, most with their stores in memory. We had allowed 15 to 36 GB for each. Those that fell behind took more, and memory ran out at least three times.
+Only the least free memory of each quarter of an hour was recorded, so we can't say which other runs it slowed. These are left out of [BENCHMARKS.md](../BENCHMARKS.md):
+
+| how it ended | runs, with their most staleness in seconds |
+| --- | --- |
+| a worker died, or its connection closed, presumably by the kernel's doing | `whole-day` 6.7; `load-steps` 22; `slow-store` 17; `--copies 4` 16 and 139; `fifth-speed` 75; `half-speed` 12 |
+| a worker fell silent | `kill-zone` 262; `silence-leader` 194 |
+| its script was killed | TPC-H, after 11 queries |
+| it measured a capacity of 0, and views trailed | `load-steps` 2.8 |
+| time ran out | `silence` 4.8 |
+
 ## Beside the release
 
 Three runs of each build, on fresh seeds, with 2 workers of 2 threads. Up to five benchmarks ran side by side, each on cores of its own, on an otherwise idle 32-core AMD EPYC VM. Every run was exact.

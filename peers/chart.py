@@ -43,7 +43,7 @@ def tpcds_panel(axes, runs):
         axes.plot(ends, [end * factor for end in ends], color=COLOURS["DuckDB"], linewidth=1, zorder=1)
         axes.text(1.4, factor * 1.4, label, size=8, color=FAINT, ha="right", va="bottom")
     axes.scatter(theirs, ours, s=14, color=COLOURS["Seamline"], zorder=2)
-    axes.set(xscale="log", yscale="log", xlim=(0.01, 3), ylim=(0.03, 20), xlabel="DuckDB", ylabel="Seamline")
+    axes.set(xscale="log", yscale="log", xlim=(0.01, 3), ylim=(0.03, 30), xlabel="DuckDB", ylabel="Seamline")
     for axis in (axes.xaxis, axes.yaxis):
         axis.set_major_formatter("{x:g}")
     axes.spines[["top", "right"]].set_visible(False)
