@@ -20,7 +20,7 @@ A scan of `messages` reads 1.1 GB, which is 1.2 s of the whole disk. DuckDB keep
 2. **Bloom filters passed 3% in each run.** They now grow with the rows, to 16 bits a key for rows of 192 bytes. Loading the tables read 10.9 GB, and with both changes 2.0.
 3. **A cheap view failed its trial again and again.** A full inbox called for the data epochs, so each was judged against its own period. A trial that came just after one had a period of about its own length, and so a
    load of nearly 1, where the true one was 0.35. A trial now has at least the slot of the data epoch before it (`control/leader/cadence.rs`). `mentions` went from over 15 s to 3.2.
-4. **The planner broadcast to a table beyond memory,** if that had under 2M rows for each thread. Every change to `agents` then read 1.1 GB, and `team_hours` never caught up. Such a join is now partitioned.
+4. **The planner broadcast to a table beyond memory,** if that had under 2M rows for each thread. Every change to `agents` then read 1.1 GB, and `team_hours` never caught up. `4eb09556` partitioned such a join, and the figures below include that. **It was taken back:** a join in which 2M rows share one key was then refused on a small worker. So this cause remains.
 
 The load alone, over 12 s:
 

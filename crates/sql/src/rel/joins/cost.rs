@@ -50,7 +50,8 @@ const MIN_SCAN_ROWS: f64 = 1e5;
 /// The most rows, for each thread, that a change to a broadcast input may have to scan: about 100 ms beside a live load,
 /// which is half of what a worker allows all its rescans before it has views built again.
 const MAX_RESCAN_ROWS: f64 = 16e6;
-/// The same where no other view can share the scan: it is of an intermediate result, or the key comes from another join.
+/// The same where the scan reads the disk, or where no other view can share it: it is of an intermediate result, or the key
+/// comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
 
 /// The most right rows with its key that a row of a broadcast range join may have, on average.
@@ -214,7 +215,7 @@ impl<'a> CostModel<'a> {
             .iter()
             .filter_map(cost_of)
             .fold(partitioned, |best, next| if next.0 < best.0 { next } else { best });
-        let scan = left.scan.unwrap_or(Scan { rows: left.rows, is_of_relations: false, reads_disk: false });
+        let scan = left.scan.unwrap_or(Scan { rows: left.rows, is_of_relations: false });
         Some(Candidate {
             set,
             rows,
@@ -344,12 +345,10 @@ impl<'a> CostModel<'a> {
         let stored = if scan.is_some() { 0.0 } else { (1.0 + probed.text) * rows + STAGE * statistics.threads() };
         let is_of_scan = |value: &Scalar| !value.can_fail() && self.graph.read_by(value) & !probed.scanned == 0;
         let is_key_scanned = scan.is_none() || pairing.key(side).all(is_of_scan);
-        let scan = scan.unwrap_or(Scan { rows, is_of_relations: false, reads_disk: false });
+        let scan = scan.unwrap_or(Scan { rows, is_of_relations: false });
         let most = if scan.is_of_relations && is_key_scanned { MAX_RESCAN_ROWS } else { MAX_PRIVATE_RESCAN_ROWS };
-        // A rescan from the disk reads all columns, and would leave no time for the lookups of the epochs.
-        let is_fit = !scan.reads_disk
-            && (MIN_SCAN_ROWS..=most * statistics.threads()).contains(&scan.rows)
-            && broadcast.rows <= MAX_BROADCAST_ROWS;
+        let is_fit =
+            (MIN_SCAN_ROWS..=most * statistics.threads()).contains(&scan.rows) && broadcast.rows <= MAX_BROADCAST_ROWS;
         let rescan = if is_key_scanned { RESCANNED_ROW } else { GROUPED_ROW } * scan.rows;
         let is_first = !matches!(probed.join, Some((_, JoinMethod::Broadcast)));
         let rescan = rescan + if is_first { REFETCHED_ROW * scan.rows } else { 0.0 };

@@ -35,10 +35,8 @@ pub(super) struct Estimate {
 pub(super) struct Scan {
     /// How many rows it reads.
     pub rows: f64,
-    /// Whether it reads tables or views, and no intermediate result.
+    /// Whether it reads tables or views that fit in memory, and neither the disk nor an intermediate result.
     pub is_of_relations: bool,
-    /// Whether any of those is too large for the workers' memory caches.
-    pub reads_disk: bool,
 }
 
 /// Some random rows out of `population`, as far as their columns are known.
@@ -112,7 +110,7 @@ impl Estimate {
                         fraction: (len as f64 / rows).min(1.0),
                     }
                 }));
-                let scan = Scan { rows, is_of_relations: true, reads_disk: statistics.is_beyond_memory(*id) };
+                let scan = Scan { rows, is_of_relations: !statistics.is_beyond_memory(*id) };
                 Self { samples, scan: Some(scan), ..Self::exactly(rows) }
             }
             Rel::Scan(Source::Clock, _) => Self::exactly(1.0),
@@ -137,7 +135,6 @@ impl Estimate {
                 let add = |a: Scan, b: Scan| Scan {
                     rows: a.rows + b.rows,
                     is_of_relations: a.is_of_relations && b.is_of_relations,
-                    reads_disk: a.reads_disk || b.reads_disk,
                 };
                 let scan = inputs.iter().map(|input| input.scan).reduce(|a, b| Some(add(a?, b?))).flatten();
                 let largest = inputs.into_iter().zip(branches).max_by(|a, b| a.0.rows.total_cmp(&b.0.rows));
