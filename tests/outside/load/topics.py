@@ -100,8 +100,10 @@ def relay_a_topic(client, broker, registry, name):
     registry.failure = None
     await_rows(client, read, 88, [whole], ["55000"])
     with create_sink(client, broker, name, "id") as readback:
-        for _ in range(4):
-            await_rows(client, read, 47, sends(30))
+        for change in ["ADD COLUMN IF NOT EXISTS unused_1 bigint", "DROP COLUMN IF EXISTS unused_1"] * 2:
+            states = sends(30)
+            client.insist("ddl", f"ALTER TABLE {name} {change}")
+            await_rows(client, read, 47, states)
         await_messages(
             client,
             readback,
