@@ -135,6 +135,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
+| [last-check](last-check.md) | every promise at `637005d0`, under 635 faults |
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
