@@ -1,7 +1,7 @@
 # A check of every promise at 637005d0
 
 A model checked a release build. No person has. It had written none of the engine but the two small fixes below. [The list](../docs/promises.md) has each row's verdict.
-A small later change to the connector for PostgreSQL's standbys was not checked, nor was anything after it.
+Two later changes were not checked: a standby's refusal is `22023` again, and `4eb09556` is reverted.
 
 **In 635 faults nothing was lost, and no read differed from its recomputation. Four findings are open, and have no test yet.**
 
@@ -19,7 +19,7 @@ A small later change to the connector for PostgreSQL's standbys was not checked,
 | 5102 | chaos with sources | folder | 34 | its check of 51 |
 | 5103, 5104 | chaos; the second with sources | bucket | 127 | none |
 
-Chaos judged no times. 5,000 fuzzed views equalled PostgreSQL's. Of the 5,000 seeds planned for the simulation, 5,000 ran, none of them with zones; 3 failed (3730231, 731331, 1730496).
+Chaos judged no times. 5,000 fuzzed views equalled PostgreSQL's. The simulation ran 5,000 fresh seeds, none of them with zones; 3 failed (3730231, 731331, 1730496).
 
 The mix `features` is new in [the outside check](outside-check.md). It has transactions and query strings, `COPY` from and to files, grants, views in blocks, temporary tables, schema swaps,
 SQL functions, topics in JSON, Avro and Protobuf, and sinks to Kafka in JSON. `--upgrade-from` begins a run on an earlier release. The mix's falsifications (`--doctor`) have not been run.
@@ -43,7 +43,7 @@ message was right, so row 90 holds as worded. The check is stricter, and stays s
 
 ## A recovery without cause
 
-Seed 3730231 of the simulation fails with those words, just after the leader has cut a slow worker's share. It was not traced.
+Seed 3730231 of the simulation fails with those words, just after the leader has cut a slow worker's share. Seeds 731331 and 1730496 fail with "a takeover without cause". None was traced.
 
 ## Found before that commit
 
