@@ -135,6 +135,18 @@ def test_slow_deletions_leave_a_coordinator_threads_for_its_log(launch, tmp_path
         assert time.monotonic() - began < 5
 
 
+def test_deletions_that_hang_stop_no_commits(launch, tmp_path):
+    """It lasts for three rounds of deletions, if each were given up after 20 s."""
+    source = SLOW_UNLINK.replace("sleep(15)", "sleep(900)")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "slow.so"], input=source, text=True, check=True)
+    cluster = launch(workers=1, commit_every=1, environment={"LD_PRELOAD": str(tmp_path / "slow.so")})
+    cluster.sql("CREATE TABLE t (id int)")
+    end = time.monotonic() + 60
+    while time.monotonic() < end:
+        cluster.sql("SET statement_timeout = '30s'", "INSERT INTO t VALUES (1)")
+        time.sleep(0.2)
+
+
 def test_dictionaries_on_many_streams_stay_within_memory(launch):
     """Each batch is 30 kB, and expands to 25 MB."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")

@@ -12,8 +12,8 @@ use std::time::Duration;
 use seamline_control::{Garbage, Holdings, Horizon, Reads};
 use seamline_core::{Commit, Epoch, Extent, ObjectName, Result, Timeline};
 use seamline_store::{Bucket, Manifest, log};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Coordinator;
 use crate::Environment;
@@ -40,38 +40,65 @@ type ChangelogSegments = BTreeMap<Extent, Vec<ObjectName>>;
 impl Collector {
     pub(super) async fn run(
         self,
-        mut published: watch::Receiver<Option<Arc<Published>>>,
+        published: watch::Receiver<Option<Arc<Published>>>,
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
-        let (mut garbage, mut changelog_segments, mut next_listing) =
-            (Garbage::default(), BTreeMap::new(), Instant::now());
+        let (listed, listings) = mpsc::channel(1);
+        tokio::select! {
+            biased;
+            never = self.keep_listing(&listed) => never,
+            never = self.keep_deleting(published, reads, listings) => never,
+        }
+    }
+
+    /// Lists the bucket, apart from the deletions, which go on while listings are slow or fail.
+    async fn keep_listing(&self, listings: &mpsc::Sender<Vec<ObjectName>>) -> Infallible {
+        let mut due = Instant::now() + PAUSE / 2;
+        loop {
+            sleep_until(due).await;
+            let room = listings.reserve().await.expect("the deletions never end");
+            let started = Instant::now();
+            due = started + PAUSE;
+            match futures::try_join!(self.bucket.list(), self.bucket.list_half_written()) {
+                Ok((whole, half_written)) => {
+                    due = due.max(started + PAUSE_PER_OBJECT * whole.len() as u32);
+                    room.send([whole, half_written].concat());
+                }
+                Err(error) => tracing::warn!("the store will be listed for garbage later: {error}"),
+            }
+        }
+    }
+
+    async fn keep_deleting(
+        &self,
+        mut published: watch::Receiver<Option<Arc<Published>>>,
+        reads: watch::Receiver<Reads>,
+        mut listings: mpsc::Receiver<Vec<ObjectName>>,
+    ) -> Infallible {
+        let (mut garbage, mut changelog_segments) = (Garbage::default(), BTreeMap::new());
         let (mut judged_by, mut horizons) = (None::<Arc<Published>>, BTreeMap::new());
         loop {
             sleep(PAUSE).await;
-            let round = async {
-                let started = Instant::now();
+            let judge = async {
                 if published.has_changed().unwrap_or(false) {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
                     let (commit, holdings) = &*latest;
+                    let earlier = self.earlier_horizons(commit, &mut horizons).await?;
                     let mut objects = self.follow(holdings.changelog_segments(), &mut changelog_segments).await?;
                     if let Some(last) = judged_by.as_ref().filter(|last| last.0.generation == commit.generation) {
                         objects.extend(holdings.released_since(&last.1, commit.generation));
                     }
-                    if started >= next_listing {
-                        let listed = [self.bucket.list().await?, self.bucket.list_half_written().await?].concat();
-                        next_listing = started + PAUSE_PER_OBJECT * listed.len() as u32;
-                        objects.extend(listed);
-                    }
+                    objects.extend(listings.try_recv().unwrap_or_default());
                     let mut objects = BTreeSet::from_iter(objects);
                     changelog_segments.values().flatten().for_each(|needed| _ = objects.remove(needed));
-                    let earlier = self.earlier_horizons(commit, &mut horizons).await?;
                     garbage.condemn(commit, &earlier, holdings, Vec::from_iter(objects));
                     judged_by = Some(latest);
                 }
-                let reads = reads.borrow().clone();
-                self.delete(&mut garbage, &reads, judged_by.as_ref().map(|it| it.0.epoch).unwrap_or_default()).await
+                Ok(())
             };
-            if let Err(error) = round.await {
+            let (judged, reads) = (judge.await, reads.borrow().clone());
+            let epoch = judged_by.as_ref().map(|it| it.0.epoch).unwrap_or_default();
+            if let Err(error) = self.delete(&mut garbage, &reads, epoch).await.and(judged) {
                 tracing::warn!("garbage will be collected later: {error}");
             }
         }

@@ -13,6 +13,7 @@
 //! which is read if it is damaged, and then repairs it.
 
 mod damage;
+mod delete;
 mod hangs;
 mod hedge;
 mod probe;
@@ -31,7 +32,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -70,17 +71,13 @@ const MARKER: &str = "marker";
 const ALIASES: &str = "aliases";
 /// A folder of labels, which are empty files: one named by the cluster's id and, on a disk, one for each leader's term.
 const CLUSTER: &str = "cluster";
+/// The folder and the name of an empty file. See [`Bucket::initialize`].
+const INITIALIZED: (&str, &str) = ("origin", "initialized");
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// The most bytes of uploads in flight at each [`Priority`], small ones aside. On a narrow link, more would only make each of them take longer.
 const MAX_UPLOAD_BYTES: u64 = 64 << 20;
-/// The most objects that one request deletes. S3 would take 500 with their metadata replicas, but SeaweedFS deletes a request's
-/// keys in turn, and has taken 0.1 s for an object. Many small requests stay far below the timeout, and delete 1,000 a second.
-const DELETE_BATCH: usize = 16;
-const DELETE_BATCHES_AT_ONCE: usize = 128;
-/// In a folder each object takes two threads, for itself and its metadata replica, and some must be left for the log.
-const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 /// The S3 client's own retries, which take a few seconds in all. Its default pauses grow to 15 s, and would outlast an outage.
 const RETRIES: RetryConfig = RetryConfig {
     backoff: BackoffConfig {
@@ -98,6 +95,8 @@ pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     /// If it is across a network: the same store, through a new connection for each request.
     unpooled: Option<Arc<dyn ObjectStore>>,
+    /// If it is S3: the same store, which deletes with one request for each object.
+    without_bulk_deletes: Option<Arc<dyn ObjectStore>>,
     /// Where it makes its probes. See [`PROBE_PATHS`].
     probe_path: Arc<Path>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
@@ -137,6 +136,7 @@ impl Bucket {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         Self {
             unpooled: None,
+            without_bulk_deletes: None,
             objects,
             probe_path: Arc::new(PROBE.into()),
             last_failure: Arc::default(),
@@ -175,13 +175,22 @@ impl Bucket {
             let throttles = Throttles::default();
             let s3 = s3.with_http_connector(throttles.clone());
             let pooled = s3.clone().build().map_err(unavailable)?;
+            let s3 = s3.with_credentials(pooled.credentials().clone());
+            let singly = s3.clone().with_disable_bulk_delete(true).build().map_err(unavailable)?;
             let unpooled = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
-            let unpooled = unpooled.with_credentials(pooled.credentials().clone()).build().map_err(unavailable)?;
-            let [pooled, unpooled] = [pooled, unpooled].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
+            let unpooled = unpooled.build().map_err(unavailable)?;
+            let [pooled, unpooled, singly] =
+                [pooled, unpooled, singly].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
             let location = url.trim_end_matches('/').into();
             let probe_path =
                 Arc::new(format!("probes/{}/{PROBE}", RandomState::new().hash_one(url) % PROBE_PATHS).into());
-            return Ok(Self { location, throttles, probe_path, ..Self::over_network(pooled, unpooled) });
+            return Ok(Self {
+                location,
+                throttles,
+                probe_path,
+                without_bulk_deletes: Some(singly),
+                ..Self::over_network(pooled, unpooled)
+            });
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;
@@ -189,6 +198,21 @@ impl Bucket {
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
         Ok(Self { location, folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+    }
+
+    /// Records that a cluster may be founded in it. Being empty is no such leave, as a mount point is empty too.
+    pub async fn initialize(&self) -> Result<()> {
+        self.put_file(INITIALIZED.0, INITIALIZED.1, Bytes::new()).await
+    }
+
+    /// Whether any cluster has stored a commit's metadata in it.
+    pub async fn has_a_cluster(&self) -> Result<bool> {
+        Ok(!self.list_vital().await?.is_empty())
+    }
+
+    /// Whether it has been [initialized](Self::initialize).
+    pub async fn is_initialized(&self) -> Result<bool> {
+        self.has_file(INITIALIZED.0, INITIALIZED.1).await
     }
 
     /// Writes the file that shows it to be the store of `cluster`.
@@ -456,81 +480,6 @@ impl Bucket {
         Ok(self.list_files(METADATA_REPLICAS).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Removes some objects and their metadata replicas, if they are there.
-    pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
-        if self.folder.is_none() {
-            let batches = Vec::from_iter(objects.chunks(DELETE_BATCH).map(|batch| self.delete_batch(batch)));
-            return stream::iter(batches).buffer_unordered(DELETE_BATCHES_AT_ONCE).try_collect().await;
-        }
-        let delete = |object: ObjectName| async move {
-            let name = object.to_string();
-            try_join(self.delete_file(OBJECTS, &name), self.delete_file(METADATA_REPLICAS, &name)).await.map(drop)
-        };
-        stream::iter(objects.to_vec()).map(delete).buffer_unordered(DELETES_AT_ONCE_IN_A_FOLDER).try_collect().await
-    }
-
-    async fn delete_batch(&self, objects: &[ObjectName]) -> Result<()> {
-        let both = |it: &ObjectName| [OBJECTS, METADATA_REPLICAS].map(|folder| Ok(format!("{folder}/{it}").into()));
-        let paths = Vec::from_iter(objects.iter().flat_map(both));
-        let deletions = self.objects.delete_stream(stream::iter(paths).boxed()).map(|outcome| match outcome {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error),
-        });
-        unhedged(deletions.try_collect().boxed()).await.map_err(unavailable)
-    }
-
-    /// The objects of which a folder has a half-written file: their writers are still at it, or have crashed.
-    pub async fn list_half_written(&self) -> Result<Vec<ObjectName>> {
-        Ok(self
-            .half_written(&[OBJECTS, METADATA_REPLICAS])
-            .await?
-            .iter()
-            .filter_map(|(name, _)| name.parse().ok())
-            .collect())
-    }
-
-    /// Removes such files of `objects`.
-    pub async fn delete_half_written(&self, objects: &[ObjectName]) -> Result<()> {
-        let is_garbage = |name: &str, _: &std::path::Path| name.parse().is_ok_and(|object| objects.contains(&object));
-        self.delete_half_written_in(&[OBJECTS, METADATA_REPLICAS], is_garbage).await
-    }
-
-    /// Removes such files of any objects, if nothing has been written to them for this `long`.
-    pub(crate) async fn delete_abandoned(&self, long: Duration) -> Result<()> {
-        let idle_for = |file: &std::path::Path| file.metadata().ok()?.modified().ok()?.elapsed().ok();
-        self.delete_half_written_in(&[OBJECTS, METADATA_REPLICAS], |_, file| idle_for(file) > Some(long)).await
-    }
-
-    /// Removes the half-written files in some `folders` that are garbage, by their final names and their paths. They must
-    /// surely be, as a writer that is still at it may leave anything in their place.
-    pub(crate) async fn delete_half_written_in(
-        &self,
-        folders: &[&str],
-        is_garbage: impl Fn(&str, &std::path::Path) -> bool,
-    ) -> Result<()> {
-        for (name, file) in self.half_written(folders).await? {
-            if is_garbage(&name, &file)
-                && let Err(error) = tokio::fs::remove_file(file).await
-                && error.kind() != ErrorKind::NotFound
-            {
-                return Err(unavailable(error));
-            }
-        }
-        Ok(())
-    }
-
-    /// A file is written as `<name>#<number>`, which listings leave out, and then renamed.
-    async fn half_written(&self, folders: &[&str]) -> Result<Vec<(String, PathBuf)>> {
-        let (Some(root), mut found) = (self.folder.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
-        for folder in folders {
-            for file in self.read_folder(root, folder).await? {
-                let path = PathBuf::from_iter([root, folder, &file]);
-                found.extend(file.split_once('#').map(|(name, _)| (name.to_owned(), path)));
-            }
-        }
-        Ok(found)
-    }
-
     /// The names in one of the folders of a store on a disk. The files are not looked at, as one may be unreadable.
     async fn read_folder(&self, root: &str, folder: &str) -> Result<Vec<String>> {
         let path = PathBuf::from_iter([root, folder]);
@@ -565,13 +514,6 @@ impl Bucket {
         };
         let files: Vec<_> = self.hedged(Direction::Download, 0, list).await.map_err(unavailable)?;
         Ok(files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect())
-    }
-
-    pub(crate) async fn delete_file(&self, folder: &str, name: &str) -> Result<()> {
-        match self.while_mounted(unhedged(self.objects.delete(&Path::from_iter([folder, name])))).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(unavailable(error)),
-        }
     }
 
     pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
