@@ -68,10 +68,15 @@ It has the cluster's id, and its files are those of a store that was rolled back
 The last was at first rejected for writing to each node's disk at each commit. But that write needs no sync, as an older note only demands less.
 `up` also took a missing `<dir>/store` for a fresh start, though an automounted one vanishes too. That guess went with the other.
 
-Nodes that have all lost their folders are kept from founding a cluster by `--resume`, which `up` adds to its coordinators. The reverse, a flag without which
-no coordinator founds one, would be safer. It was left out because it breaks every script that starts a new cluster by hand, `deploy/` among them.
+Nodes that have all lost their folders must not found a cluster either.
 
-So a bare coordinator still founds a cluster, and the notes must be complete. Restarting bare coordinators, standbys and workers on empty and old stores showed two gaps:
+| option | why not |
+| --- | --- |
+| a flag, `--resume`, with which a coordinator founds none | built, and released. Nothing in `deploy/` had it, so the default [lost confirmed rows](bugs/founded-on-a-mount-point.md) |
+| a flag without which it founds none | it would stay in the unit file after the first start |
+| **a file in the store, which `seamline init` writes** | chosen: a mount point lacks it, and nothing must be taken back afterwards. A script that starts a new cluster by hand needs one more line |
+
+The notes must be complete all the same. Restarting bare coordinators, standbys and workers on empty and old stores showed two gaps:
 
 - **The first release's notes were ignored,** as their form differs. But an upgrade often comes with a reboot, which is when a mount goes missing. They are now read, and demand their term.
 - **Only folders were noted.** A bucket's server and etcd can share a disk too. Buckets are now noted by their URL. One gets a term's label only when its cluster is founded, which tells it from a restored one;

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, patiently, seconds_until, until
+from harness import RESUME_S, Stream, in_background, patiently, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY, with_flags
 
@@ -208,6 +208,7 @@ def test_a_worker_with_a_note_stays_out_of_a_cluster_that_nodes_without_have_fou
     forget_notes([coordinator, wiped])
     coordinator.argv.remove("--resume")
     (store := cluster.folder / "store").rename(cluster.folder / "volume")
+    seamline("init", "--store", store, check=True)
 
     def start(node, **flags):
         process = cluster.spawn_node(with_flags(node.argv, flags), node.name)
@@ -338,10 +339,23 @@ def test_nodes_that_have_all_lost_their_folders_found_no_cluster_on_the_mount_po
 
 
 def start_with_bare_coordinators(cluster, *flags):
-    """They may found a cluster, as those of `deploy/` may."""
+    """They lack `--resume`, as those of `deploy/` do."""
     for node in cluster.nodes:
         node.argv[:] = [word for word in node.argv if word != "--resume"]
     start_by_hand(cluster, *flags)
+
+
+def test_a_coordinator_founds_a_cluster_only_in_a_store_that_was_initialized(launch):
+    cluster = launch(workers=1)
+    cluster.sql(TABLE, UPSERT)
+    assert "holds a cluster already" in seamline("init", "--store", cluster.folder / "store").stderr
+    cluster.kill()
+    cluster.wipe_node_folders()
+    (cluster.folder / "store").rename(cluster.folder / "volume")
+    start_with_bare_coordinators(cluster)
+    assert_refuses(cluster, "run `seamline init`")
+    seamline("init", "--store", cluster.folder / "store", check=True)
+    assert patiently(cluster.sql, TABLE, "SELECT count(*) FROM t") == [(0,)]
 
 
 def assert_each_refuses(cluster):
@@ -399,6 +413,7 @@ def test_each_node_that_has_kept_its_folder_refuses_an_empty_bucket_with_an_empt
     cluster.kill()
     forget_notes(node for node in cluster.nodes if node.role == "coordinator")
     (cluster.folder / "worker-0.log").unlink()
+    seamline("init", "--store", empty.flags()["store"], env=os.environ | empty.flags()["environment"], check=True)
     restart(empty)
     assert_refuses(cluster, "--accept-rollback")
     assert seconds_until(lambda: cluster.sql(TABLE), 3) is None, "the worker has joined a new cluster"

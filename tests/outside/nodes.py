@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import socket
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -113,6 +114,9 @@ class Nodes:
         (self.folder / "external").mkdir(parents=True, exist_ok=True)
         (self.folder / "password").write_text(PASSWORD)
         (self.folder / "secret").write_text(SECRET)
+        # A store that has been restored holds its cluster already, and is left as it is.
+        environment = self.bucket.flags()["environment"] if self.bucket else {}
+        subprocess.run([BINARY, "init", "--store", self.store], env=os.environ | environment, capture_output=True)
         for process in [*self.links(), *self.all[:-SPARE_WORKERS]]:
             process.start()
         return self

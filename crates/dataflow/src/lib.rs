@@ -35,8 +35,8 @@ mod write;
 pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
 pub use graph::{
-    Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, inherit_key, list_index_candidates, list_seeds,
-    pending_of, replan,
+    Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, inherit_key, list_index_candidates,
+    list_seeds, pending_of, replan,
 };
 pub use host::pages::Pages;
 pub use host::panics::is_panic_contained;

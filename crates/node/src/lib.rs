@@ -16,7 +16,7 @@ use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, Founding};
 pub use network::{Connection, Credentials, Network, Silences, Tcp, Tls, Transfers};
 pub use seamline_control::Settings;
 pub use worker::Worker;

@@ -7,6 +7,7 @@ mod access;
 mod backup;
 mod demo;
 mod flags;
+mod init;
 mod key;
 mod lock;
 mod node;
@@ -31,6 +32,8 @@ static ALLOCATOR: Counting<thread_cache::ThreadCache> = Counting(thread_cache::T
 enum Command {
     /// Run a cluster on this machine, until Ctrl-C
     Up(up::Options),
+    /// Prepare an empty store, so that a coordinator founds a new cluster there
+    Init(init::Options),
     /// Run one coordinator
     Coordinator(node::coordinator::Options),
     /// Run one worker. SIGTERM makes it hand its partitions over and leave
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(options) => up::run(options)?,
+        Command::Init(options) => init::run(options)?,
         Command::Coordinator(options) => node::coordinator::run(options)?,
         Command::Worker(options) => node::worker::run(options)?,
         Command::Status(options) => status::run(options)?,

@@ -21,7 +21,7 @@ mod statement;
 mod statistics;
 mod value;
 
-pub use bind::{Context, expired_rows};
+pub use bind::{Context, bind_again, expired_rows};
 pub use effect::Effect;
 pub use introspect::pg_catalog::load_pg_catalog;
 pub use introspect::sources::{Rejected, rejected, unreadable};

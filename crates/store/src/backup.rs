@@ -3,7 +3,7 @@
 //! ```text
 //!   objects/<name>    as in the store, shared by all backups
 //!   spares/<name>     likewise
-//!   backups/<epoch>   the commit's entry of the log
+//!   backups/<epoch>   the commit's entry of the log, byte for byte, so that the release that wrote it can restore it
 //!   origin/store      the fingerprint of the store that they are of
 //! ```
 //!
@@ -20,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{ClusterId, Commit, Epoch, Error, Extent, Generation, ObjectName, Result, SqlState};
 
-use crate::log::{CommitLog, Entry, Mirror, decode, encode};
+use crate::log::{CommitLog, Entry, Mirror, decode};
 use crate::task::retry_for;
 use crate::{Bucket, Catalogs, Manifest};
 
@@ -53,7 +53,7 @@ pub struct Copied {
 /// being collected.
 pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<Copied> {
     // No pin keeps this copy, so it is read first, and not again when a later step is repeated.
-    let entry = retry_for(TIMEOUT, || Mirror::copy_of(store, epoch, time)).await?;
+    let (entry, bytes) = retry_for(TIMEOUT, || Mirror::copy_of(store, epoch, time)).await?;
     let commit = entry.commit.as_ref().expect("found by its commit");
     // The first fingerprint writes a small file, and a store that is full may need a backup most.
     let origin = match store.fingerprint().await {
@@ -63,7 +63,7 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
     let known = retry_for(TIMEOUT, || prepare(&origin, commit, to)).await?;
     let copied = copy(store, commit, to, &known).await?;
     let name = epoch.0.to_string();
-    retry_for(TIMEOUT, || to.put_file(ENTRIES, &name, encode(&entry).into())).await.map(|()| copied)
+    retry_for(TIMEOUT, || to.put_file(ENTRIES, &name, bytes.clone())).await.map(|()| copied)
 }
 
 /// Checks that `to` can take a `commit` of the store with the fingerprint `origin`. Returns the extents of its latest backup.
@@ -145,9 +145,7 @@ pub async fn restore(
     let used = store.list().await?.iter().map(|object| object.generation).fold(entry.generation, Generation::max);
     let entry = Entry { number: 1, cluster, generation: Generation(used.0 + 1), commit: Some(commit), ..entry };
     futures::try_join!(mirror.copy(&entry), store.label(cluster))?;
-    if !log.append(&entry).await {
-        return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
-    }
+    log.append_for_a_command(0, &entry).await?;
     store.delete_file(ORIGIN.0, RESTORING).await.map(|()| copied)
 }
 

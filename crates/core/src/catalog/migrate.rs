@@ -4,9 +4,11 @@
 //! leader stores the result with its first commit.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::{Catalog, Definition, Noun, Relation, View, ViewState};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
+use crate::plan::Plan;
 use crate::{RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
@@ -49,6 +51,22 @@ const HAS_PHYSICAL_PLANS: u32 = 25;
 /// The first format that has owners.
 const HAS_OWNERS: u32 = 26;
 
+/// The formats whose releases compared `localtime - column` with an interval as if a time of day didn't wrap around.
+const MISPLANS_TIMES_OF_DAY: Range<u32> = 25..28;
+
+/// Whether the release that stored a `view` in this `format` may have given it a plan with other rows than its query has.
+fn may_be_misplanned(view: &View, format: u32) -> bool {
+    let may_use = |part: &str| view.physical.as_ref().is_none_or(|plan| plan.parts.contains(part));
+    MISPLANS_TIMES_OF_DAY.contains(&format)
+        && may_use("type Time")
+        && (may_use("function Calendar.Add") || may_use("function Calendar.Subtract"))
+        && reads_the_clock(&view.plan)
+}
+
+fn reads_the_clock(plan: &Plan) -> bool {
+    matches!(plan, Plan::Now) || plan.inputs().into_iter().any(reads_the_clock)
+}
+
 impl Catalog {
     /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
     /// can't go on from are queued again.
@@ -56,7 +74,8 @@ impl Catalog {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let unowned = self.unowned(format);
-        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() {
+        let misplanned = Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(it, format)).map(|(id, _)| id));
+        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() && misplanned.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
@@ -66,6 +85,7 @@ impl Catalog {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
+        misplanned.iter().for_each(|&id| catalog.view_mut(id).may_be_misplanned = true);
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
@@ -87,10 +107,11 @@ impl Catalog {
         self.iter().filter(|(id, index)| !index.is_named() && !read.contains(id)).map(|(id, _)| id).collect()
     }
 
-    /// The views with state that use a part whose meaning has changed, and all that are fed from those.
+    /// The views with state that use a part whose meaning has changed or may be misplanned, and all that are fed from those.
     fn outdated(&self, format: u32) -> BTreeSet<RelationId> {
         let has_changed = |view: &View| {
             format < HAS_PHYSICAL_PLANS
+                || may_be_misplanned(view, format)
                 || view.physical.iter().flat_map(|plan| &plan.parts).any(|part| !semantics::is_current(part))
         };
         let running = || self.views().filter(|(_, view)| view.has_state());

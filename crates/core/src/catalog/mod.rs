@@ -26,6 +26,7 @@ pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
+use crate::plan::Plan;
 use crate::seed::Seed;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
@@ -54,6 +55,8 @@ pub enum Definition {
     Unseed(RelationId),
     /// Notes that this release lowers a view differently than the one that stored it.
     Replan(RelationId, Replanned),
+    /// Gives a view without state the plan that this release makes of its query.
+    Rebind(RelationId, Arc<Plan>),
     /// Gives a relation a name that is free. A view that was to replace another has then done so, and a staging one is adopted.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -412,6 +415,7 @@ impl Catalog {
                 }
             }
             Definition::Replan(id, replanned) => self.view_mut(*id).replan(replanned.clone()),
+            Definition::Rebind(id, plan) => self.view_mut(*id).rebind(plan.clone()),
             Definition::Unseed(id) => self.lowered_again(*id).seeds.clear(),
             Definition::Supply(id, index_candidate, supply) => {
                 self.lowered_again(*id).index_candidates[*index_candidate].supply = supply.clone()

@@ -100,6 +100,9 @@ pub struct View {
     /// Tells the worker that passes on its creation to list no seeds. It is neither stored nor sent.
     #[serde(skip)]
     pub refuses_seeds: bool,
+    /// Tells the leader that an earlier release may have made its plan wrongly. Migration sets it, and it is not stored.
+    #[serde(skip)]
+    pub may_be_misplanned: bool,
 }
 
 impl View {
@@ -129,6 +132,7 @@ impl View {
             next_index_candidates: None,
             pinned_key: None,
             refuses_seeds: false,
+            may_be_misplanned: false,
         }
     }
 
@@ -153,6 +157,13 @@ impl View {
         if let Some(next) = self.next_index_candidates.take() {
             self.index_candidates = next;
         }
+    }
+
+    pub(super) fn rebind(&mut self, plan: Arc<Plan>) {
+        assert!(!self.has_state(), "a view's state is that of its plan");
+        (self.plan, self.may_be_misplanned) = (plan, false);
+        self.index_candidates.clear();
+        self.truncations.clear();
     }
 
     pub(super) fn replan(&mut self, Replanned { index_candidates, key }: Replanned) {

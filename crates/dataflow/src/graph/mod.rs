@@ -52,7 +52,7 @@ pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
 pub use self::truncation::choose_truncations;
-pub use self::upgrade::{PhysicalPlanner, replan};
+pub use self::upgrade::{Bind, PhysicalPlanner, replan};
 use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
 use crate::output::{Measure, Sink, Target, Transform};

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use seamline_core::catalog::{Definition, Kind, Relation, Replanned, View, ViewState};
 use seamline_core::expr::Compiler;
-use seamline_core::{Catalog, RelationId};
+use seamline_core::plan::Plan;
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 use super::{Graph, Graphs};
 
@@ -37,10 +38,16 @@ impl PhysicalPlanner {
     }
 }
 
+/// Makes a plan of the stored query of a view in a catalog.
+pub type Bind = fn(&Catalog, RelationId) -> Result<Arc<Plan>>;
+
 /// The definitions that must come first in a term that begins with this catalog. There are none unless another release has stored it.
-pub fn replan(stored: &Catalog) -> Vec<Definition> {
-    let (mut catalog, mut graphs, mut definitions) = (stored.clone(), Graphs::default(), Vec::new());
-    for (id, relation) in stored.in_dependency_order() {
+pub fn replan(stored: &Catalog, bind: Bind) -> Vec<Definition> {
+    let misplanned = stored.views().filter(|(_, view)| view.may_be_misplanned);
+    let mut definitions = Vec::from_iter(misplanned.map(|(id, _)| rebind(stored, id, bind)));
+    let (mut catalog, mut graphs) = (stored.clone(), Graphs::default());
+    definitions.iter().for_each(|definition| catalog.apply(definition));
+    for (id, relation) in catalog.clone().in_dependency_order() {
         let Some(replanned) = relation.view().and_then(|view| compare(&mut graphs, &catalog, id, view)) else {
             continue;
         };
@@ -57,6 +64,17 @@ pub fn replan(stored: &Catalog) -> Vec<Definition> {
         definitions.extend(shadows.map(|(id, _)| Definition::Drop(id)));
     }
     definitions
+}
+
+/// Gives a view its new plan, or fails it if this release makes none.
+fn rebind(catalog: &Catalog, id: RelationId, bind: Bind) -> Definition {
+    match bind(catalog, id) {
+        Ok(plan) => Definition::Rebind(id, plan),
+        Err(error) => {
+            let reason = format!("an earlier release may have planned it wrongly, so replace it: {}", error.message);
+            Definition::SetState(id, ViewState::Failed(SqlState::REFUSED.error(reason)))
+        }
+    }
 }
 
 /// What the catalog has yet to note of a view, if this release lowers it differently.

@@ -14,6 +14,7 @@ use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
 use seamline_core::expr::Compiler;
 use seamline_core::{Addresses, ClusterId, Error, Generation, Result, SqlState, Timeline};
+use seamline_dataflow::Bind;
 use seamline_store::log::{Entry, Incumbent, Mirror};
 use seamline_store::{Bucket, Catalogs, retry};
 use tokio::time::sleep;
@@ -22,6 +23,17 @@ use crate::Environment;
 use crate::network::{Purpose, unavailable};
 use standby::LOOK_EVERY;
 
+/// Whether a coordinator founds a cluster if the store and the log are empty, as they also are beneath a mount.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Founding {
+    /// It does.
+    Anywhere,
+    /// It waits until the store is [initialized](Bucket::initialize).
+    IfInitialized,
+    /// It waits until the store holds a cluster.
+    Never,
+}
+
 /// A coordinator, in charge or not.
 pub struct Coordinator {
     me: Incumbent,
@@ -29,9 +41,10 @@ pub struct Coordinator {
     bucket: Bucket,
     mirror: Mirror,
     environment: Environment,
-    /// Whether it founds a cluster if the store and the log are empty.
-    may_found: bool,
+    founding: Founding,
     compiler: Arc<dyn Compiler>,
+    /// Plans a view again, if an earlier release may have planned it wrongly.
+    bind: Bind,
     leading: AtomicBool,
     /// Whether its store has ever lacked what a commit was to rest on.
     has_missed_objects: AtomicBool,
@@ -58,17 +71,23 @@ impl Coordinator {
             bucket,
             mirror,
             environment,
-            may_found: true,
+            founding: Founding::Anywhere,
             compiler,
+            bind: |_, _| Err(SqlState::NOT_SUPPORTED.error("this coordinator knows no SQL")),
             leading: AtomicBool::new(false),
             has_missed_objects: AtomicBool::new(false),
             claim_count: AtomicU64::new(0),
         }
     }
 
-    /// The same, but it waits while the store and the log are empty, as they are beneath a mount.
-    pub fn resuming(self) -> Self {
-        Self { may_found: false, ..self }
+    /// The same, with another rule for `founding` than [`Founding::Anywhere`].
+    pub fn with_founding(self, founding: Founding) -> Self {
+        Self { founding, ..self }
+    }
+
+    /// The same, able to plan views again in an upgrade.
+    pub fn with_binder(self, bind: Bind) -> Self {
+        Self { bind, ..self }
     }
 
     /// Whether it is in charge, as far as it knows.
@@ -142,6 +161,11 @@ impl Coordinator {
     /// Tries to take the log over from the writer of `last`. Returns the new entry, and its commit's catalog.
     async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalogs)>> {
         let (log, leader) = (&self.environment.log, self.me.clone());
+        if let Some(last) = &last
+            && self.is_led_by_an_earlier_release(last).await?
+        {
+            return Ok(None);
+        }
         // A leader may have died between copying a commit and appending it, in which case that is appended now.
         let latest = self.mirror.latest().await?;
         let is_vacant = match (&last, &latest) {
@@ -175,9 +199,15 @@ impl Coordinator {
                 let reason = "the store holds a cluster's data, but the commit log is empty: check --store and --meta";
                 return Err(SqlState::INVALID_ARGUMENT.error(reason));
             }
-            None if !self.may_found || self.bucket.note().is_some() => {
+            None if self.founding == Founding::Never || self.bucket.note().is_some() => {
                 return Err(unavailable(
                     "the store holds no cluster to resume: mount it again, or check --store and --meta",
+                ));
+            }
+            None if self.founding == Founding::IfInitialized && !self.bucket.is_initialized().await? => {
+                return Err(unavailable(
+                    "the store holds no cluster to resume: mount it again, or check --store and --meta; or, for a new \
+                     cluster, run `seamline init` on it",
                 ));
             }
             None => {

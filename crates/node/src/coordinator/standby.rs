@@ -33,6 +33,9 @@ const LOOKS_AT_A_SUCCESSOR: u32 = 20;
 /// moved to where only the standby can be reached.
 const DEFERENCE: Duration = Duration::from_secs(30);
 
+/// How long the coordinators of an earlier release have to show that one leads. A standby takes over in half of that.
+const DEFERENCE_TO_AN_EARLIER_RELEASE: Duration = Duration::from_secs(10);
+
 /// How many workers are asked whether they have a leader. A majority of them decides.
 const VOTERS: usize = 3;
 /// The pause between two such polls.
@@ -106,9 +109,29 @@ impl Coordinator {
         if FuturesUnordered::from_iter(dials).any(std::future::ready).await {
             return Ok(true);
         }
+        Ok(!self.shows_life_within(2 * PULSE_EVERY + LOOK_EVERY).await?)
+    }
+
+    /// Whether an earlier release has written `entry`, and still runs the cluster. A claim would upgrade the log, and stop that.
+    ///
+    /// Its workers alone don't show it, as this store may be a copy of theirs. Only a leader's signs of life do.
+    pub(super) async fn is_led_by_an_earlier_release(&self, entry: &Entry) -> Result<bool> {
+        let members = entry.commit.iter().flat_map(|commit| &commit.members);
+        let dials = FuturesUnordered::from_iter(
+            members.map(|member| self.environment.meets_another_release(&member.address.host_port)),
+        );
+        if !self.environment.log.is_of_an_earlier_release().await? || !dials.any(std::future::ready).await {
+            return Ok(false);
+        }
+        tracing::warn!("workers of an earlier release are running: to upgrade, stop all nodes first");
+        self.shows_life_within(DEFERENCE_TO_AN_EARLIER_RELEASE).await
+    }
+
+    /// Whether any leader commits to the store, or writes its pulse there, in the next `span`.
+    async fn shows_life_within(&self, span: Duration) -> Result<bool> {
         let before = self.mirror.signs_of_life().await?;
-        sleep(2 * PULSE_EVERY + LOOK_EVERY).await;
-        Ok(self.mirror.signs_of_life().await? == before)
+        sleep(span).await;
+        Ok(self.mirror.signs_of_life().await? != before)
     }
 
     /// Sets `has_lost` while a leader that has been heard is out of reach. One that has never been heard may be new, and

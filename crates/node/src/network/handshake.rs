@@ -12,7 +12,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::Connection;
 
 /// The digits are the version of all messages between nodes.
-const PROTOCOL: [u8; 8] = *b"SNET0015";
+const PROTOCOL: [u8; 8] = *b"SNET0016";
+
+/// Why a handshake fails if the other end opens with anything else.
+pub(super) const OTHER_VERSION: &str = "the other end is not a node of this version";
 
 #[derive(Clone, Copy)]
 pub(super) enum Side {
@@ -24,7 +27,7 @@ pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: 
     let ours: [u8; 16] = rand::random();
     write(connection, &[&PROTOCOL[..], &ours].concat()).await?;
     if read(connection).await? != PROTOCOL {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "the other end is not a node of this version"));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, OTHER_VERSION));
     }
     let theirs: [u8; 16] = read(connection).await?;
 

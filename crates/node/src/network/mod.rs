@@ -120,9 +120,18 @@ impl Environment {
 
     /// Whether any node that shares this one's secret answers at `host_port`.
     pub(crate) async fn reaches(&self, host_port: &str) -> bool {
+        self.shake_hands(host_port).await.is_ok()
+    }
+
+    /// Whether what answers at `host_port` speaks another version of the peers' protocol.
+    pub(crate) async fn meets_another_release(&self, host_port: &str) -> bool {
+        self.shake_hands(host_port).await.is_err_and(|error| error.to_string() == handshake::OTHER_VERSION)
+    }
+
+    async fn shake_hands(&self, host_port: &str) -> io::Result<()> {
         let me = self.credentials.present();
         let connecting = async { self.open(self.network.connect(host_port).await?, Side::Dialer, me).await };
-        matches!(timeout(CONNECT_TIMEOUT, connecting).await, Ok(Ok(_)))
+        timeout(CONNECT_TIMEOUT, connecting).await?.map(drop)
     }
 
     /// Opens a link to the process at `address`.

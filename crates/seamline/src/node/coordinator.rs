@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{FutureExt, TryFutureExt};
-use seamline_node::Coordinator;
-use seamline_sql::SqlCompiler;
+use seamline_node::{Coordinator, Founding};
+use seamline_sql::{SqlCompiler, bind_again};
 
 use super::process::{self, Pool};
 use super::{Footing, Identity};
@@ -17,9 +17,9 @@ pub struct Options {
     /// How many workers a new cluster waits for
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(4096))]
     workers: usize,
-    /// Wait if the store is empty, as an unmounted one is, instead of founding a cluster there
-    // Keeps nodes that have all lost their folders from founding a cluster on a mount point. Off because the documented
-    // command line must found one. Turn it on after the first start, as `up` does. See journal/identity.md.
+    /// Never found a cluster, even in a store that `seamline init` has prepared
+    // Guards a mount point that was itself initialized by mistake. Off because some coordinator must found the cluster.
+    // Turn it on after the first start, as `up` does. See journal/identity.md.
     #[arg(long)]
     resume: bool,
     #[command(flatten)]
@@ -36,9 +36,14 @@ pub fn run(Options { workers, resume, identity, cadence }: Options) -> Result<()
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
     let settings = cadence.settings(workers, bucket.is_remote());
+    let founding = match (resume, identity.accept_rollback) {
+        (true, _) => Founding::Never,
+        (false, false) => Founding::IfInitialized,
+        (false, true) => Founding::Anywhere,
+    };
     let coordinator =
         Coordinator::new(identity.name, peer_address, settings, bucket, environment, Arc::new(SqlCompiler));
-    let coordinator = &*Box::leak(Box::new(if resume { coordinator.resuming() } else { coordinator }));
+    let coordinator = &*Box::leak(Box::new(coordinator.with_founding(founding).with_binder(bind_again)));
     let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
     clients.spawn(seamline_gateway::serve_signpost(http, find_worker));
     Err(peers.block_on(coordinator.run()).into())

@@ -6,6 +6,7 @@
 pub mod listing;
 mod supervised;
 
+use std::convert::Infallible;
 use std::io::Write;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
@@ -23,10 +24,11 @@ use tokio_postgres::error::SqlState;
 
 use crate::access::{Access, Keys};
 use crate::flags::{Argv, Cadence, ExternalPlaces, Resources, count};
-use crate::lock;
 use crate::ports::{self, Ports};
+use crate::{init, lock};
 
 const WATCH_EVERY: Duration = Duration::from_millis(20);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A start that takes longer than this is remarked on.
 const SLOW_START: Duration = Duration::from_secs(15);
 
@@ -94,12 +96,13 @@ pub fn run(mut options: Options) -> Result<()> {
     // On this one thread, because a node is killed when the thread that started it ends.
     let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         options.check_store(&dir, &nodes, &keys).await?;
+        let store = options.store(&dir)?;
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             biased;
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
-            outcome = async { start(&mut nodes, &dir).await?; watch(&mut nodes, &dir, !options.no_restart).await } => outcome,
+            outcome = async { start(&mut nodes, &dir, &store).await?; watch(&mut nodes, &dir, !options.no_restart).await } => outcome,
         }
     });
     Listing::remove(&dir);
@@ -182,8 +185,16 @@ fn location(text: &str) -> Result<String> {
     Ok(folder_at(text).map_or_else(|| Ok(text.into()), absolute)?.display().to_string())
 }
 
+/// Lets the coordinators found a cluster, if the `store` has none. While that fails, the nodes say what is wrong with it.
+async fn keep_initializing(store: &str) -> Infallible {
+    while init::initialize(store).await.is_err() {
+        sleep(RETRY_AFTER).await;
+    }
+    std::future::pending().await
+}
+
 /// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.
-async fn start(nodes: &mut [Supervised], dir: &Path) -> Result<()> {
+async fn start(nodes: &mut [Supervised], dir: &Path, store: &str) -> Result<()> {
     let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.clone()).collect();
     let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
     let serving = join_all(workers.iter().map(async |worker| {
@@ -207,6 +218,7 @@ async fn start(nodes: &mut [Supervised], dir: &Path) -> Result<()> {
     };
     tokio::select! {
         outcome = failing => outcome?,
+        never = keep_initializing(store) => match never {},
         _ = serving => {}
     }
     // The cluster exists now, so no restart may found another.

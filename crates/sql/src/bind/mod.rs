@@ -38,6 +38,7 @@ use self::query::group::Key;
 use self::statement::copy;
 pub use self::statement::expiry::expired_rows;
 use self::statement::expiry::take_expiry;
+pub use self::statement::upgrade::bind_again;
 use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, locate, too_complex, unsupported};
 use crate::introspect::pg_catalog::dump;
@@ -75,6 +76,14 @@ pub struct Context<'a> {
     pub actor: &'a Actor,
     /// `pg_backend_pid()`.
     pub pid: i32,
+}
+
+impl<'a> Context<'a> {
+    /// That of work which the cluster does by itself, for no session.
+    fn of_the_cluster(catalog: &'a Catalog, now: SystemTime) -> Self {
+        let (epoch, actor) = (Epoch::default(), Actor::ANONYMOUS);
+        Self { catalog, epoch, epoch_time: now, now, setting: &|_| None, actor, pid: 0 }
+    }
 }
 
 pub struct Parameter {
@@ -141,6 +150,8 @@ pub struct Binder<'a> {
     in_view: bool,
     /// The existing view whose query is being bound again, with the types that its columns had then.
     rebound: Option<RelationId>,
+    /// Whether comparisons stay as they are written, where a view's would be rewritten. `VERIFY` takes no rewrite on trust.
+    is_as_written: bool,
     /// What `now()` is, outside views.
     now: SystemTime,
     zones: Zones,
@@ -236,6 +247,7 @@ impl<'a> Binder<'a> {
             now_parameter: None,
             in_view: false,
             rebound: None,
+            is_as_written: false,
             now: context.now,
             zones: Zones::all((context.setting)("timezone")),
             search_path: names::lookup_path(context),
@@ -512,6 +524,7 @@ impl<'a> Binder<'a> {
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
         (binder.now_parameter, binder.is_stored) = (self.now_parameter, true);
+        binder.is_as_written = self.is_as_written;
         binder.followed.clone_from(&self.followed);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());

@@ -4,7 +4,7 @@
 //!
 //! > **Invariant.** A binary reads every released version up to its own, writes only its own, and refuses any later one.
 //!
-//! Nothing is rewritten in place. A newer leader's first entry in the log locks out older binaries, and its first commit names
+//! Nothing is rewritten in place, and whoever only passes an entry on keeps its bytes. A newer leader's first entry in the log locks out older binaries, and its first commit names
 //! a catalog and manifests in its own format. Each is one compare-and-swap, so a crash at any moment leaves a whole store.
 //!
 //! Blocks have a version of their own, as they may never be rewritten.
@@ -17,7 +17,7 @@ use seamline_core::{Commit, Result, SqlState};
 use serde::de::DeserializeOwned;
 
 /// The version that is written. It rises with the first change to a stored form after a release.
-pub const VERSION: u32 = 27;
+pub const VERSION: u32 = 28;
 /// The first version that was released.
 pub(crate) const POSITIONAL: u32 = 24;
 

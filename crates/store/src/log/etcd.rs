@@ -89,8 +89,15 @@ impl Etcd {
         }
     }
 
+    /// Reads the key. It fails only after as many calls as there are members, so a quorum is enough.
     async fn range(&self) -> Result<RangeResponse> {
-        self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() }).await
+        let ask = || self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() });
+        for _ in 1..self.members.len() {
+            if let Ok(answer) = ask().await {
+                return Ok(answer);
+            }
+        }
+        ask().await
     }
 
     /// Asks one member. If that fails, the next call asks another.

@@ -11,7 +11,8 @@
 //! | higher | the log has lost entries | an error, until [`Mirror::rebuild`] |
 //!
 //! Appending somebody else's commit is safe: its objects were stored before it was copied, and no client is told that a
-//! commit has failed until the log has taken another entry in its place. The bucket still decides nothing.
+//! commit has failed until the log has taken another entry in its place. The bucket still decides nothing. The copy's own
+//! bytes are appended, so a node of a newer release doesn't upgrade the log by that.
 //!
 //! A rebuild may be into another log, while a coordinator of the old one only sleeps. So a coordinator copies its entry, *then*
 //! looks for the copy of the one before, and only then appends; and a rebuild deletes the earlier copies, *then* looks for
@@ -151,7 +152,8 @@ impl Mirror {
 
     /// Whether the log is where it was for the leader of `timeline`, or for the last rebuild since.
     async fn is_log_of(&self, timeline: Timeline) -> Result<bool> {
-        Ok(self.file(PROOFS, &location_name(timeline)).await?.unwrap_or_default() == *self.log.location)
+        let location = self.file(PROOFS, &location_name(timeline)).await?.unwrap_or_default();
+        Ok(members_and_path(&String::from_utf8_lossy(&location)) == members_and_path(&self.log.location))
     }
 
     /// Deletes the proofs of all terms but `timeline`.
@@ -192,9 +194,9 @@ impl Mirror {
         let (highest, files, latest) = self.compare().await?;
         let last = latest.as_ref().map_or(0, |entry| entry.number);
         let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
-        match self.with_newest_commit(&files).await?.filter(|undecided| undecided.commit != current.commit) {
-            Some(undecided) if self.has_copy(current).await? => {
-                self.log.append(&undecided).await;
+        match self.with_newest_commit(&files).await?.filter(|(undecided, _)| undecided.commit != current.commit) {
+            Some((_, bytes)) if self.has_copy(current).await? => {
+                self.log.append_encoded(last, highest, bytes.into()).await;
                 self.log.latest().await
             }
             _ => Ok(latest),
@@ -223,8 +225,8 @@ impl Mirror {
     }
 
     /// The copy in `bucket` of an entry with the commit of `epoch`, which the caller knows to be a recent one of the log.
-    /// Its `time`, to the microsecond, tells it from another cluster's of the same number.
-    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<Entry> {
+    /// Its `time`, to the microsecond, tells it from another cluster's of the same number. Its stored bytes come with it.
+    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<(Entry, Bytes)> {
         let micros = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let mut names = bucket.list_files(FOLDER).await?;
         names.sort();
@@ -237,7 +239,7 @@ impl Mirror {
                 .as_ref()
                 .is_some_and(|commit| commit.epoch == epoch && micros(commit.barrier_at) == micros(time))
             {
-                return Ok(entry);
+                return Ok((entry, bytes));
             }
         }
         Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
@@ -266,7 +268,7 @@ impl Mirror {
         let (highest, files) = self.newest_files().await?;
         let before = self.log.latest().await?;
         let last = before.as_ref().map_or(0, |entry| entry.number);
-        let Some(newest) = self.with_newest_commit(&files).await? else {
+        let Some((newest, _)) = self.with_newest_commit(&files).await? else {
             return Err(SqlState::MISSING.error(format!("the store has no copy of a commit log in {FOLDER}/")));
         };
         let is_ours = match &before {
@@ -308,9 +310,7 @@ impl Mirror {
         if !self.has_copy(&entry).await? || !self.is_log_of(entry.timeline).await? {
             return Err(SqlState::UNAVAILABLE.error("another rebuild has overtaken this one"));
         }
-        if !self.log.append_after(last, &entry).await {
-            return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
-        }
+        self.log.append_for_a_command(last, &entry).await?;
         Ok(Rebuilt { before, after: Some(entry) })
     }
 
@@ -369,24 +369,31 @@ impl Mirror {
         Ok((highest, files.into_iter().filter(|(number, _)| *number == highest).map(|(_, name)| name).collect()))
     }
 
-    /// Among rivals for one number, at most one brings a new commit. That one is chosen, as it may have won.
-    async fn with_newest_commit(&self, files: &[String]) -> Result<Option<Entry>> {
+    /// Among rivals for one number, at most one brings a new commit. That one is chosen, as it may have won. Its stored
+    /// bytes come with it.
+    async fn with_newest_commit(&self, files: &[String]) -> Result<Option<(Entry, Bytes)>> {
         let read = async |name: &String| {
-            let entry = decode(&self.bucket.get_file(FOLDER, name).await?);
-            entry.map_err(|error| {
+            let bytes = self.bucket.get_file(FOLDER, name).await?;
+            decode(&bytes).map(|entry| (entry, bytes)).map_err(|error| {
                 SqlState::UNAVAILABLE.error(format!("{FOLDER}/{name} in the store: {}", error.message))
             })
         };
         let rivals = try_join_all(files.iter().map(read)).await?;
-        Ok(rivals.into_iter().max_by_key(|entry| entry.commit.as_ref().map(|commit| commit.epoch)))
+        Ok(rivals.into_iter().max_by_key(|(entry, _)| entry.commit.as_ref().map(|commit| commit.epoch)))
     }
 }
 
-/// Whether `later` is of the same cluster as `earlier`, and has its commit in its history.
-fn leads_to(earlier: &Entry, later: &Entry) -> bool {
+/// Whether `later` is of the same cluster as `earlier`, and has its commit in its history, as far back as that is kept.
+pub(super) fn leads_to(earlier: &Entry, later: &Entry) -> bool {
     let position = earlier.commit.as_ref().and_then(|commit| commit.lineage.position());
     earlier.cluster == later.cluster
-        && position.is_none_or(|position| later.commit.as_ref().is_some_and(|it| it.lineage.contains(position)))
+        && position.is_none_or(|position| later.commit.as_ref().is_some_and(|it| it.lineage.may_contain(position)))
+}
+
+/// The parts of a log's location. The order in which etcd's members are listed means nothing.
+fn members_and_path(location: &str) -> (BTreeSet<&str>, &str) {
+    let (members, path) = location.split_once('/').unwrap_or((location, ""));
+    (members.split(',').collect(), path.trim_matches('/'))
 }
 
 fn proof_name(timeline: Timeline, node: Incarnation) -> String {

@@ -21,6 +21,7 @@ use async_trait::async_trait;
 use rustls::ClientConfig;
 use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, SqlState, Timeline};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::folder_at;
 use crate::format::{self, Document, tagged};
@@ -29,6 +30,8 @@ pub use memory::Memory;
 pub use mirror::{LEASE, Mirror, Rebuilt};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How long an operator's command tries to append its entry.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One run of one coordinator process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +135,12 @@ impl CommitLog {
         self.watched(self.register.read()).await?.map(|bytes| decode(&bytes)).transpose()
     }
 
+    /// Whether the latest entry is in an earlier format, so that the next would lock its writer's release out.
+    pub async fn is_of_an_earlier_release(&self) -> Result<bool> {
+        let latest = self.watched(self.register.read()).await?;
+        Ok(latest.is_some_and(|bytes| !bytes.starts_with(&format::header(format::ENTRY))))
+    }
+
     /// Keeps freeing the space of old entries. The leader runs this.
     pub async fn keep_compact(&self) -> Infallible {
         self.register.keep_compact().await
@@ -158,15 +167,23 @@ impl CommitLog {
     /// Appends `entry`, trying until the log answers. False means that somebody else has written since the entry
     /// before it, either instead of this one or after it.
     pub async fn append(&self, entry: &Entry) -> bool {
-        self.append_after(entry.number - 1, entry).await
+        self.append_encoded(entry.number - 1, entry.number, encode(entry)).await
     }
 
-    /// The same, if the latest entry is `last`. Only a rebuild skips numbers.
-    async fn append_after(&self, last: u64, entry: &Entry) -> bool {
-        let bytes = encode(entry);
+    /// The same for an operator's command, which gives up in time, if the latest entry is `last`. Only a rebuild skips numbers.
+    pub(crate) async fn append_for_a_command(&self, last: u64, entry: &Entry) -> Result<()> {
+        match timeout(COMMAND_TIMEOUT, self.append_encoded(last, entry.number, encode(entry))).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile")),
+            Err(_) => Err(unavailable("it has confirmed no write; run this again once it is sound")),
+        }
+    }
+
+    /// Appends the `bytes` of entry `number`, which may be in any release's format, if the latest entry is `last`.
+    async fn append_encoded(&self, last: u64, number: u64, bytes: Vec<u8>) -> bool {
         let mut in_doubt = false;
         loop {
-            let error = match self.watched(self.register.swap(last, entry.number, bytes.clone())).await {
+            let error = match self.watched(self.register.swap(last, number, bytes.clone())).await {
                 Ok(true) => return true,
                 // The number is taken, perhaps by this very entry: an earlier attempt's answer was lost, or somebody
                 // has appended it from the mirror.
@@ -177,7 +194,7 @@ impl CommitLog {
                 Err(error) => error,
             };
             if !in_doubt {
-                tracing::warn!("entry {} is in doubt, and will be tried until it is decided: {error}", entry.number);
+                tracing::warn!("entry {number} is in doubt, and will be tried until it is decided: {error}");
             }
             in_doubt = true;
             tokio::time::sleep(RETRY_AFTER).await;

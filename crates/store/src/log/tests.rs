@@ -59,8 +59,8 @@ async fn keeps_the_contract(open: impl Fn() -> CommitLog) {
     assert_eq!(open().latest().await, Ok(Some(entry(21, "first"))));
 
     // A rebuild skips numbers, and none of those can be won afterwards.
-    assert!(!log.append_after(20, &entry(23, "late rebuild")).await);
-    assert!(log.append_after(21, &entry(23, "rebuild")).await);
+    assert!(log.append_for_a_command(20, &entry(23, "late rebuild")).await.is_err());
+    log.append_for_a_command(21, &entry(23, "rebuild")).await.unwrap();
     assert!(!log.append(&entry(22, "sleeper")).await && !log.append(&entry(23, "sleeper")).await);
     assert!(log.append(&entry(24, "successor")).await);
 }
@@ -129,6 +129,15 @@ fn no_damaged_entry_is_believed() {
         flipped[at] ^= 1;
         assert!(decode(&flipped).is_err() && decode(&bytes[..at]).is_err());
     }
+}
+
+#[test]
+fn a_log_from_before_the_terms_that_a_lineage_keeps_is_rebuilt() {
+    let (old, mut newest) = (committing(5, 5), committing(400, 5));
+    let lineage = &mut newest.commit.as_mut().unwrap().lineage;
+    *lineage = (6..400).fold(lineage.clone(), |it, n| it.then(Position { timeline: Timeline(n), epoch: Epoch(n) }));
+    assert!(mirror::leads_to(&old, &newest));
+    assert!(!mirror::leads_to(&Entry { cluster: ClusterId(99), ..old }, &newest));
 }
 
 fn committing(number: u64, epoch: u64) -> Entry {
@@ -208,7 +217,7 @@ async fn no_commit_is_backed_up_for_another_of_the_same_number() {
     let later = SystemTime::UNIX_EPOCH + std::time::Duration::from_micros(1);
     let refusal = crate::backup::back_up(&bucket, Epoch(5), later, &bucket).await.unwrap_err();
     assert!(refusal.message.contains("is it this cluster's?"), "{refusal}");
-    assert_eq!(Mirror::copy_of(&bucket, Epoch(5), SystemTime::UNIX_EPOCH).await, Ok(committing(5, 5)));
+    assert_eq!(Mirror::copy_of(&bucket, Epoch(5), SystemTime::UNIX_EPOCH).await.map(|it| it.0), Ok(committing(5, 5)));
 }
 
 #[tokio::test]

@@ -160,7 +160,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         let Some(moving) = times.iter().position(|time| self.is_of_clock(time)) else { return Ok(None) };
-        if limit.ty().is_some_and(|own| own != *ty) {
+        if self.is_as_written || limit.ty().is_some_and(|own| own != *ty) {
             return Ok(None);
         }
         let limit = self.convert(limit.clone(), *ty)?;
@@ -173,8 +173,10 @@ impl Binder<'_> {
         if !length.is_some_and(|it| it.months == 0 && is_near(it.days.into()) && is_near(it.micros / DAY)) {
             return Ok(None);
         }
-        // The days of an age all have 24 hours, as they have in UTC.
-        let mut times = [0, 1].map(|index| Value::from(times[index].clone()));
+        // The days of an age all have 24 hours, as they have in UTC. A time of day would wrap around at midnight if it were
+        // moved, so it becomes the interval since then.
+        let unwrapped = |time: Scalar| if time.ty == Type::Time { time.cast(Type::Interval) } else { time };
+        let mut times = [0, 1].map(|index| Value::from(unwrapped(times[index].clone())));
         times[moving] =
             self.substitute(["a - b", "a + b"][moving], vec![times[moving].clone().settle(), limit])?.into();
         Ok(Some(times.into()))

@@ -238,7 +238,10 @@ impl Binder<'_> {
         if let Some(cte) = self.ctes.iter_mut().rev().find(|cte| written.0.len() == 1 && cte.name == name) {
             // Each reference computes it anew.
             let is_reread = std::mem::replace(&mut cte.is_read, true);
-            refuse([(is_reread && cte.table.rel.is_volatile(), "random() in a WITH query that is read twice")])?;
+            refuse([(
+                is_reread && cte.table.rel.is_volatile(),
+                "random() in a WITH query that is read twice, or by a recursion,",
+            )])?;
             let Table { rel, columns } = cte.table.clone();
             return self.table(
                 rel,

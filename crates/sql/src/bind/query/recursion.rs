@@ -75,9 +75,12 @@ impl Binder<'_> {
         refuse([(work.is_empty(), "a set operation without columns")])?;
         let id = work[0].var.id;
         let rel = Rel::Scan(Source::WorkTable(id, Vec::new()), work.iter().map(|column| column.var).zip(0..).collect());
+        // The step runs many times, so any `WITH` query that it reads is read again.
+        let were_read = Vec::from_iter(self.ctes.iter_mut().map(|outer| std::mem::replace(&mut outer.is_read, true)));
         self.ctes.push(Cte { name: name.clone(), table: Table { rel, columns: work }, is_read: false });
         let step = self.body(right)?;
         self.ctes.pop();
+        self.ctes.iter_mut().zip(were_read).for_each(|(outer, was_read)| outer.is_read = was_read);
 
         if step.columns.len() != columns.len() {
             return Err(SqlState::SYNTAX_ERROR.error("each UNION query must have the same number of columns"));

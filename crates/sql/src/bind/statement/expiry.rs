@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use seamline_core::catalog::{Expiry, Relation};
 use seamline_core::expr::Selection;
 use seamline_core::source::Secret;
-use seamline_core::{Catalog, Epoch, Result, SqlState};
+use seamline_core::{Catalog, Result, SqlState};
 
 use crate::bind::{Binder, Context, Zones};
 use crate::error::refuse;
@@ -22,15 +22,7 @@ use crate::value::zone::Zone;
 pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
     let Expiry { column, after, zones } = table.expiry.as_ref().expect("a table with a retention");
     let catalog = Catalog::default();
-    let context = Context {
-        catalog: &catalog,
-        epoch: Epoch::default(),
-        epoch_time: now,
-        now,
-        setting: &|_| None,
-        pid: 0,
-        actor: seamline_core::login::Actor::ANONYMOUS,
-    };
+    let context = Context::of_the_cluster(&catalog, now);
     let mut binder = Binder::new(&context, "", Vec::new(), false);
     let row = Vec::from_iter(table.columns.iter().map(|column| binder.ids.var(Type::of(column))));
     let ty = row[*column].ty;

@@ -89,8 +89,11 @@ impl Binder<'_> {
             quote_qualified(&view.name)
         );
         let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
+        // This read is for the query's errors, which must arise just where the view's do.
+        let query = self.read_of(&query, sql)?;
+        self.is_as_written = true;
         let differences = Query { fields, ..self.read_of(&differences, sql)? };
-        Ok(Verification { view: id, query: self.read_of(&query, sql)?, differences })
+        Ok(Verification { view: id, query, differences })
     }
 
     fn read_of(&mut self, text: &str, view: &Sql) -> Result<Query> {
