@@ -23,7 +23,13 @@ These options were weighed, and not built:
 
 Tansu reports a partition's end as one past the *first* offset of its last batch. So an end before the checkpoint doesn't prove a loss, and the sink looks for the last message itself.
 
-One case goes unnoticed: brokers lose acknowledged messages, and the partition grows past the checkpoint's offset again before a checkpoint says so. A digest of the last message, as sources keep, would show it.
+Brokers may also lose acknowledged messages, after which the partition grows past the checkpoint's offset again. A digest of its last message [shows that](bugs/kafka-sink-missed-lost-messages.md).
+
+## What a successor takes from the topic
+
+A sink that is created again must keep its predecessor's keys where and as they are, and outrank it. More headers could say how many partitions it used and what its key was,
+but the topics that exist lack them, so those would need a second way. The messages show it all anyway: a key's partition rules out most counts, and its bytes show its columns and types.
+That costs one more read of the whole topic, when a sink has no checkpoint.
 
 ## Measured
 

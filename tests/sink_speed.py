@@ -42,8 +42,8 @@ def measure(rows: pa.Table, format: str) -> None:
         options = {"format": format, "primary_key": "id"} | (
             {"schema_registry": registry.url} if format == "avro" else {}
         )
-        step("rows", f"CREATE SINK s FROM t {mock.source('out', **options)}", lambda: sent() == len(rows))
-        step("updates", "UPDATE t SET amount = amount + 1", lambda: sent() == 2 * len(rows))
+        step("rows", f"CREATE SINK s FROM t {mock.source('out', **options)}", lambda: sent() >= len(rows))
+        step("updates", "UPDATE t SET amount = amount + 1", lambda: sent() >= 2 * len(rows))
         path = f"{folder}/out.parquet"
         step("export", f"COPY t TO '{path}'", lambda: pyarrow.parquet.read_metadata(path).num_rows == len(rows))
         consumer.close()

@@ -36,7 +36,7 @@ def test_a_view_compares_the_time_since_a_time_of_day_at_any_hour(oracle, hour):
     for number, query in enumerate(f"SELECT id FROM shifts WHERE {test}" for test in TESTS):
         ours = oracle.cluster.sql(zone, f"CREATE MATERIALIZED VIEW v{number} AS {query}", f"SELECT * FROM v{number}")
         assert ids(ours) == ids(oracle.postgres.execute(query)), query
-        assert not oracle.cluster.sql(f"VERIFY v{number}")
+        assert not oracle.cluster.sql(f"VERIFY MATERIALIZED VIEW v{number}")
 
 
 def test_an_upgrade_plans_such_a_view_again_and_keeps_the_others(launch):
@@ -69,4 +69,4 @@ def test_an_upgrade_plans_such_a_view_again_and_keeps_the_others(launch):
     assert len(first_answer("other")) == 6
     patiently(cluster.sql, "DELETE FROM renamed WHERE id IN (1, 4)", "INSERT INTO renamed VALUES (7, '03:00')")
     assert (first_answer("running"), first_answer("above")) == ([2, 7], [20, 70])
-    assert not cluster.sql("VERIFY running")
+    assert not cluster.sql("VERIFY MATERIALIZED VIEW running")

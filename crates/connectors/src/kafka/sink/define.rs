@@ -1,6 +1,8 @@
 //! `CREATE SINK` to Kafka.
 //!
 //! A sink deletes the keys that its relation lacks. So it takes only a topic that is empty, or that a sink of its name has written.
+//! It must have the same key as that *predecessor*: readers that decode keys would take a tombstone in the old spelling for the
+//! deletion of the row in the new one.
 
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
@@ -27,6 +29,15 @@ const SHOWN: [&str; 6] = ["brokers", "topic", "security_protocol", "sasl_mechani
 const SECRET: [&str; 4] = ["sasl_password", "ssl_certificate", "ssl_key", "ssl_key_password"];
 /// As a number of partitions or of replicas.
 const BROKERS_DEFAULT: i32 = -1;
+/// How many of each partition's last messages are searched for the predecessor, and how many of its keys are looked at.
+const SAMPLE_MESSAGES: usize = 100;
+
+/// The newest sink that has written to a topic.
+struct Predecessor {
+    signature: Signature,
+    /// Those of some of its rows.
+    keys: Vec<Vec<u8>>,
+}
 
 /// Gives a sink its destination. It creates the topic, unless that exists.
 pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<()> {
@@ -49,13 +60,23 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     }
     let (name, settings) = (sink.name.clone(), connection.clone());
     let open = move || Topic::new(settings, CancellationToken::new());
-    thread::spawn(open, move |topic| claim(topic, &name))?.await.map_err(|error| invalid(error.message))?;
+    let claimed = thread::spawn(open, move |topic| claim(topic, &name))?;
+    let predecessor = claimed.await.map_err(|error| invalid(error.message))?;
 
     let format = match registry {
         Some(registry) => SinkFormat::avro(&registry, topic, [&key, &fields]).await?,
         None => SinkFormat::Json,
     };
-    let signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
+    let mut signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
+    if let Some(Predecessor { signature: earlier, keys }) = predecessor {
+        signature.created_at = signature.created_at.max(earlier.created_at.saturating_add(1));
+        if keys.iter().any(|found| format.has_other_keys_than(&key, found)) {
+            return Err(invalid(format!(
+                "the keys in topic \"{topic}\" have other columns, another order or other types, so its readers would lose \
+                 rows; keep the primary_key as it was, or use a new topic"
+            )));
+        }
+    }
     let settings = vault.seal(&SinkSettings { connection, format, signature }, has_secrets)?;
     sink.sink.as_mut().expect("set above").settings = settings;
     Ok(())
@@ -79,10 +100,10 @@ fn check_key(key: &[Field]) -> Result<()> {
 }
 
 /// Creates the topic, or checks that its first message is of a sink with this name.
-fn claim(topic: &Topic, name: &str) -> Result<()> {
+fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
     let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
     if bounds.ends.is_empty() {
-        return create(settings);
+        return create(settings).map(|()| None);
     }
     let all =
         Ranges::from_iter(bounds.ends.iter().map(|(partition, &end)| (*partition, bounds.starts[partition]..end)));
@@ -92,14 +113,31 @@ fn claim(topic: &Topic, name: &str) -> Result<()> {
         Err(SqlState::POSTPONED.error("one message is enough"))
     });
     match first {
-        None => read.map(drop),
-        Some(Some(writer)) if writer.name == name => Ok(()),
+        None => read.map(|_| None),
+        Some(Some(writer)) if writer.name == name => find_predecessor(topic, all),
         Some(writer) => Err(invalid(format!(
             "topic \"{}\" has messages of {}, whose keys this sink would delete",
             settings.topic,
             writer.map_or("another producer".into(), |writer| format!("a sink named \"{}\"", writer.name))
         ))),
     }
+}
+
+/// A sink undoes whatever an older one sends, so the newest one is among the writers of the last messages.
+fn find_predecessor(topic: &Topic, mut ranges: Ranges) -> Result<Option<Predecessor>> {
+    ranges.values_mut().for_each(|it| it.start = it.start.max(it.end.saturating_sub(SAMPLE_MESSAGES as u64)));
+    let mut newest = None::<Predecessor>;
+    topic.read(&ranges, |found| {
+        let Some(signature) = found.signature.and_then(Signature::parse) else { return Ok(()) };
+        newest.take_if(|it| it.signature < signature);
+        let newest = newest.get_or_insert_with(|| Predecessor { signature: signature.clone(), keys: Vec::new() });
+        // Its tombstones may be for others' keys.
+        if newest.signature == signature && found.value.is_some() && newest.keys.len() < SAMPLE_MESSAGES {
+            newest.keys.extend(found.key.map(Vec::from));
+        }
+        Ok(())
+    })?;
+    Ok(newest)
 }
 
 fn create(settings: &Connection) -> Result<()> {

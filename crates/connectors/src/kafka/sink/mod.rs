@@ -7,14 +7,16 @@
 //! [`round`] therefore [reads back](topic) whatever the brokers have not acknowledged to this very producer, and sends those keys
 //! again if they differ. A stray message can only land at the end of a partition, so the next round finds it.
 //!
-//! Without a checkpoint that applies, the whole topic is read back, and compared with all rows.
+//! Without a checkpoint that the [`sender`] still trusts, the whole topic is read back, and compared with all rows.
 
 mod checkpoint;
 mod define;
 mod format;
 mod ledger;
+mod partitions;
 mod producer;
 mod round;
+mod sender;
 mod settings;
 mod topic;
 
@@ -30,7 +32,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::checkpoint::Checkpoint;
 pub use self::define::define;
-use self::round::Sender;
+use self::producer::BatchBytes;
+use self::sender::Sender;
 use self::settings::SinkSettings;
 use super::thread;
 use crate::job::{DOWN, Job, RETRY_AFTER, contained, panicked};
@@ -40,8 +43,9 @@ use crate::sink::{Destination, RETENTION, session};
 const IDLE_CHECKPOINTS: u32 = 20;
 
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
+    let batch_bytes = BatchBytes::default();
     loop {
-        let connect = |sink, snapshot| Connection::open(&job, id, sink, snapshot);
+        let connect = |sink, snapshot| Connection::open(&job, id, sink, snapshot, batch_bytes.clone());
         if let Err(error) = contained(session(&job, &*cluster, id, connect)).await {
             job.report(id, Some(&error));
         }
@@ -63,7 +67,13 @@ struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    async fn open(job: &'a Job, id: RelationId, sink: Arc<Relation>, snapshot: Arc<dyn Snapshot>) -> Result<Self> {
+    async fn open(
+        job: &'a Job,
+        id: RelationId,
+        sink: Arc<Relation>,
+        snapshot: Arc<dyn Snapshot>,
+        batch_bytes: BatchBytes,
+    ) -> Result<Self> {
         let settings: SinkSettings = job.vault.open(&sink.sink.as_ref().expect("a sink").settings)?;
         let checkpoint = Checkpoint::load(&*snapshot, id).await?;
         let ((tasks, queued), stop) = (mpsc::channel::<Task>(), CancellationToken::new());
@@ -72,7 +82,7 @@ impl<'a> Connection<'a> {
             queued.iter().for_each(|task| task(sender));
             Ok(())
         };
-        drop(thread::spawn(move || Ok(Sender::new(settings, runtime, generation, stopped)), serve)?);
+        drop(thread::spawn(move || Ok(Sender::new(settings, batch_bytes, runtime, generation, stopped)), serve)?);
         Ok(Self { job, id, tasks, checkpoint, next_checkpoint: Instant::now(), _stop: stop.drop_guard() })
     }
 }
@@ -96,10 +106,9 @@ impl Destination for Connection<'_> {
             }
             Ok(reached) => reached,
         };
-        let has_moved = self
-            .checkpoint
-            .as_ref()
-            .is_none_or(|last| last.offsets != reached.offsets || last.is_doubted != reached.is_doubted);
+        let has_moved = self.checkpoint.as_ref().is_none_or(|last| {
+            (&last.offsets, &last.starts, last.is_doubted) != (&reached.offsets, &reached.starts, reached.is_doubted)
+        });
         if has_moved || Instant::now() >= self.next_checkpoint {
             drop(self.job.admit(reached.to_batch(self.id)).await?);
             self.next_checkpoint = Instant::now() + RETENTION / IDLE_CHECKPOINTS;

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +16,7 @@ use rdkafka::{ClientContext, Message};
 use seamline_core::{Error, Result, memory};
 use tokio_util::sync::CancellationToken;
 
+use super::checkpoint::digest;
 use super::settings::{EPOCH_HEADER, SINK_HEADER, SinkSettings};
 use super::topic::check_wanted;
 use crate::job::DOWN;
@@ -24,10 +27,31 @@ const MESSAGE_OVERHEAD_BYTES: usize = 512;
 /// A sink's messages that await their acknowledgement take a 128th of `--memory`, within these bounds.
 const MIN_QUEUED_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// librdkafka's default.
+const MAX_BATCH_BYTES: usize = 1_000_000;
+const TIMESTAMP_UNIT: Duration = Duration::from_millis(1);
 const POLL_TIMEOUT: Duration = Duration::from_millis(1);
 
-/// By partition, in the order of their acknowledgements.
-pub type Acknowledged = BTreeMap<i32, Vec<Range<u64>>>;
+/// Runs of offsets, each with the [`digest`] of its last message; by partition, in the order of their acknowledgements.
+pub type Acknowledged = BTreeMap<i32, Vec<(Range<u64>, u64)>>;
+
+/// The most bytes that a sink's producers put into one batch. librdkafka doesn't split a batch that is too large for its topic,
+/// and a sink needs no right to read that limit. So each refusal lowers this, for the next producer.
+#[derive(Clone)]
+pub struct BatchBytes(Arc<AtomicUsize>);
+
+impl Default for BatchBytes {
+    fn default() -> Self {
+        Self(Arc::new(MAX_BATCH_BYTES.into()))
+    }
+}
+
+impl BatchBytes {
+    /// Notes the refusal of a batch that had a message of so many bytes. One above the limit was alone in its batch.
+    fn lower_beside(&self, message_bytes: usize) {
+        let _ = self.0.fetch_update(Relaxed, Relaxed, |bytes| (message_bytes < bytes).then_some(bytes.div_ceil(4)));
+    }
+}
 
 #[derive(Default)]
 struct Deliveries {
@@ -37,8 +61,7 @@ struct Deliveries {
     failure: Option<Error>,
 }
 
-#[derive(Default)]
-struct Context(Mutex<Deliveries>);
+struct Context(Mutex<Deliveries>, BatchBytes);
 
 impl ClientContext for Context {
     fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
@@ -59,27 +82,28 @@ impl ProducerContext for Context {
         deliveries.settled_bytes += bytes;
         match result {
             Err((error, message)) => {
-                deliveries.failure.get_or_insert_with(|| failure(error, message.key(), message.payload_len()));
+                deliveries.failure.get_or_insert_with(|| self.failure(error, message.key(), message.payload_len()));
             }
             Ok(message) => {
                 // A repeat may be acknowledged without an offset. It is then read back, as a stranger's would be.
                 let Ok(offset) = u64::try_from(message.offset()) else { return };
                 let runs = deliveries.acknowledged.entry(message.partition()).or_default();
-                match runs.last_mut() {
-                    Some(run) if run.end == offset => run.end += 1,
-                    _ => runs.push(offset..offset + 1),
-                }
+                let start = runs.pop_if(|(run, _)| run.end == offset).map_or(offset, |(run, _)| run.start);
+                runs.push((start..offset + 1, digest(message.key(), message.payload())));
             }
         }
     }
 }
 
-fn failure(error: &KafkaError, key: Option<&[u8]>, value_bytes: usize) -> Error {
-    if error.rdkafka_error_code() != Some(Code::MessageSizeTooLarge) {
-        return DOWN.error(error);
+impl Context {
+    fn failure(&self, error: &KafkaError, key: Option<&[u8]>, value_bytes: usize) -> Error {
+        if error.rdkafka_error_code() != Some(Code::MessageSizeTooLarge) {
+            return DOWN.error(error);
+        }
+        let bytes = key.unwrap_or_default().len() + value_bytes;
+        self.1.lower_beside(bytes);
+        DOWN.error(format!("a batch that has a row of {bytes} bytes is too large: raise the topic's max.message.bytes"))
     }
-    let bytes = key.unwrap_or_default().len() + value_bytes;
-    DOWN.error(format!("a batch that has a row of {bytes} bytes is too large: raise the topic's max.message.bytes"))
 }
 
 pub struct Producer {
@@ -93,7 +117,7 @@ pub struct Producer {
 }
 
 impl Producer {
-    pub fn new(settings: &SinkSettings, stopped: CancellationToken) -> Result<Self> {
+    pub fn new(settings: &SinkSettings, batch_bytes: BatchBytes, stopped: CancellationToken) -> Result<Self> {
         let mut config = settings.connection.client(MIN_FETCH_BYTES);
         let properties = [
             ("enable.idempotence", "true"),
@@ -105,7 +129,8 @@ impl Producer {
             ("message.timeout.ms", "15000"),
         ];
         config.extend(properties.map(|(name, value)| (name.into(), value.into())));
-        let client = config.create_with_context(Context::default());
+        config.set("batch.size", batch_bytes.0.load(Relaxed).to_string());
+        let client = config.create_with_context(Context(Mutex::default(), batch_bytes));
         // Printed, the error might quote a password.
         let client = client.map_err(|_| DOWN.error("librdkafka can't make a producer"))?;
         let (topic, signature) = (settings.connection.topic.clone(), settings.signature.to_string());
@@ -126,7 +151,7 @@ impl Producer {
         let bytes = MESSAGE_OVERHEAD_BYTES + key.len() + value.unwrap_or_default().len();
         let record = BaseRecord::with_opaque_to(&self.topic, bytes).partition(partition).key(key).headers(headers);
         let sent = self.client.send(BaseRecord { payload: value, ..record });
-        sent.map_err(|(error, _)| failure(&error, Some(key), value.unwrap_or_default().len()))?;
+        sent.map_err(|(error, _)| self.client.context().failure(&error, Some(key), value.unwrap_or_default().len()))?;
         self.sent_bytes += bytes;
         Ok(())
     }
@@ -137,6 +162,11 @@ impl Producer {
         self.client.poll(POLL_TIMEOUT);
         self.await_queue_of(0)?;
         Ok(std::mem::take(&mut self.client.context().0.lock().acknowledged))
+    }
+
+    /// Waits until whatever is sent next has a later timestamp than all that was sent before, in any partition.
+    pub fn await_a_later_timestamp(&self) -> Result<()> {
+        self.await_queue_of(0).map(|()| std::thread::sleep(TIMESTAMP_UNIT))
     }
 
     /// Waits until no more than so many bytes await their acknowledgement. Fails once any message has.
@@ -150,20 +180,4 @@ impl Producer {
             self.client.poll(POLL_TIMEOUT);
         }
     }
-}
-
-/// A key's partition, as Kafka's Java client chooses it: by MurmurHash2.
-pub fn partition_of(key: &[u8], partitions: u32) -> i32 {
-    const SEED: u32 = 0x9747_b28c;
-    const FACTOR: u32 = 0x5bd1_e995;
-    let (words, rest) = key.as_chunks();
-    let mut hash = words.iter().fold(SEED ^ key.len() as u32, |hash, &word| {
-        let word = u32::from_le_bytes(word).wrapping_mul(FACTOR);
-        hash.wrapping_mul(FACTOR) ^ (word ^ word >> 24).wrapping_mul(FACTOR)
-    });
-    if !rest.is_empty() {
-        hash = (hash ^ rest.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))).wrapping_mul(FACTOR);
-    }
-    hash = (hash ^ hash >> 13).wrapping_mul(FACTOR);
-    (((hash ^ hash >> 15) & 0x7fff_ffff) % partitions) as i32
 }

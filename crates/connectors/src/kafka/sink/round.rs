@@ -4,6 +4,7 @@
 //! the relation at the commit. So a key gets at most one message in a round, which no retry can reorder, and a key that
 //! two rows have is noticed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
@@ -21,14 +22,14 @@ use seamline_sql::{Field, Type};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::Digests;
 use super::format::Encoder;
 use super::ledger::{Entry, Hash, Ledger, hash};
-use super::producer::{Producer, partition_of};
+use super::partitions::partition_of;
+use super::producer::{BatchBytes, Producer};
 use super::settings::{Signature, SinkSettings};
 use super::topic::{Found, Ranges, Reached, Topic, check_wanted};
-use crate::job::DOWN;
-use crate::kafka::brokers::{Bounds, Offsets};
+use crate::kafka::brokers::Offsets;
 use crate::sink::{ChangeFeed, changes_since, input};
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new("23505");
@@ -37,9 +38,9 @@ const MAX_LOOKUPS: usize = 100_000;
 const MAX_LOOKUP_BYTES: usize = 8 << 20;
 
 /// A sink's clients, and what they have learnt in earlier rounds.
-pub struct Sender {
+pub struct Clients {
     settings: SinkSettings,
-    topic: Topic,
+    pub topic: Topic,
     producer: Producer,
     waiter: Waiter,
     generation: Arc<dyn SourceWriter>,
@@ -59,43 +60,32 @@ impl Waiter {
     }
 }
 
-impl Sender {
+impl Clients {
     pub fn new(
         settings: SinkSettings,
+        batch_bytes: BatchBytes,
         runtime: Handle,
         generation: Arc<dyn SourceWriter>,
         stopped: CancellationToken,
     ) -> Result<Self> {
         let topic = Topic::new(settings.connection.clone(), stopped.clone())?;
-        let (producer, waiter) = (Producer::new(&settings, stopped.clone())?, Waiter(runtime, stopped));
+        let (producer, waiter) = (Producer::new(&settings, batch_bytes, stopped.clone())?, Waiter(runtime, stopped));
         Ok(Self { settings, topic, producer, waiter, generation, superseded: None })
     }
 
-    /// Brings the topic to `snapshot`, unless that shows that the checkpoint must be doubted.
-    pub fn advance(
-        &mut self,
-        from: Option<Checkpoint>,
-        snapshot: &dyn Snapshot,
-        sink: &Relation,
-    ) -> Result<Checkpoint> {
+    /// Waits for what a failed round has sent, which the next one reads back. Fails if the sink has given way.
+    pub fn settle(&mut self) -> Result<()> {
         self.superseded.clone().map_or(Ok(()), Err)?;
-        // What a failed round has sent is read back.
-        self.producer.flush()?;
-        let (topic_id, Bounds { starts, ends }) = self.topic.survey()?;
-        let of_this_topic = from.as_ref().filter(|it| it.topic_id == topic_id && it.partitions as usize <= ends.len());
-        let partitions = of_this_topic.map_or(ends.len() as u32, |it| it.partitions);
-        let accounted = of_this_topic.filter(|it| !it.is_doubted).map(|it| &it.offsets);
-        if !accounted.map_or(Ok(false), |accounted| self.topic.has_lost(accounted, &ends))? {
-            let start = |partition| accounted.unwrap_or(&starts).get(partition).copied().unwrap_or(0);
-            let ranges = ends.iter().map(|(partition, &end)| (*partition, start(partition)..end)).collect();
-            let round = Round::new(self, snapshot, sink, partitions, accounted.is_none())?;
-            if let Some(offsets) = round.run(from.as_ref().map(|it| it.position), &ranges)? {
-                let position = snapshot.lineage().position().expect("a commit");
-                return Ok(Checkpoint { position, offsets, topic_id, partitions, is_doubted: false });
-            }
-        }
-        Ok(Checkpoint { is_doubted: true, ..from.ok_or_else(|| DOWN.error("the topic has lost messages"))? })
+        self.producer.flush().map(drop)
     }
+}
+
+/// Which of a round's messages a pass over its keys sends.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    All,
+    Tombstones,
+    Values,
 }
 
 /// What a round knows of a key that may need a message.
@@ -131,8 +121,8 @@ impl Entry for Candidate {
     }
 }
 
-struct Round<'a> {
-    sender: &'a mut Sender,
+pub struct Round<'a> {
+    clients: &'a mut Clients,
     snapshot: &'a dyn Snapshot,
     relation: RelationId,
     /// The relation's columns that are sent.
@@ -149,8 +139,8 @@ struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    fn new(
-        sender: &'a mut Sender,
+    pub fn new(
+        clients: &'a mut Clients,
         snapshot: &'a dyn Snapshot,
         sink: &Relation,
         partitions: u32,
@@ -161,61 +151,73 @@ impl<'a> Round<'a> {
         let types = columns.iter().map(|&column| Type::of(&stored[column]));
         let fields = Vec::from_iter(sink.columns.iter().zip(types).map(|(it, ty)| Field { name: it.name.clone(), ty }));
         let key_fields = pick(&fields, &key);
-        let [keys, values] = sender.settings.format.encoders([&key_fields, &fields])?;
+        let [keys, values] = clients.settings.format.encoders([&key_fields, &fields])?;
         let epoch = snapshot.epoch().to_string();
-        Ok(Self { sender, snapshot, relation, columns, key, key_fields, keys, values, partitions, epoch, is_full })
+        Ok(Self { clients, snapshot, relation, columns, key, key_fields, keys, values, partitions, epoch, is_full })
     }
 
     /// Sends what has changed `since` a position, unless the messages in `ranges` have it already, and undoes what those have wrong.
-    /// Returns the offsets that are then accounted for, or none if a full round must follow.
+    /// Returns the offsets that are then accounted for, with the digests of those that have moved; or none if a full round must follow.
     ///
     /// A full round has a use for the changes too: consumers may know of keys whose messages have since expired.
-    fn run(mut self, since: Option<Position>, ranges: &Ranges) -> Result<Option<Offsets>> {
-        let waiter = self.sender.waiter.clone();
+    pub fn run(mut self, since: Option<Position>, ranges: &Ranges) -> Result<Option<(Offsets, Digests)>> {
         if self.is_full {
             self.check_unique()?;
         }
-        if ranges.values().any(|range| !range.is_empty()) {
-            // Those may be a successor's messages, which must stand.
-            waiter.wait(self.sender.generation.snapshot())?;
+        // A reader that decodes keys takes `1.0` and `1.00` for one, as it does a key in two partitions. So wherever a row's
+        // old key may differ from its new one only in that way, the tombstone must come first.
+        let reads_back = ranges.values().any(|range| !range.is_empty());
+        let has_aliases = reads_back || self.key_fields.iter().any(|field| has_several_spellings(field.ty));
+        let passes = if has_aliases { &[Pass::Tombstones, Pass::Values][..] } else { &[Pass::All] };
+        // Each later read goes at least as far as the first.
+        let (waiter, mut first_read) = (self.clients.waiter.clone(), None::<Reached>);
+        for &pass in passes {
+            if pass == Pass::Values {
+                self.clients.producer.await_a_later_timestamp()?;
+            }
+            let mut ledger = Ledger::new();
+            loop {
+                let changes = waiter.wait(changes_since(self.snapshot, self.relation, since))?;
+                if changes.is_none() && !self.is_full {
+                    return Ok(None);
+                }
+                let end = |at, range: &Range<u64>| first_read.as_ref().map_or(range.end, |it| it.offsets[at]);
+                let ranges = ranges.iter().map(|(at, range)| (*at, range.start..end(at, range))).collect();
+                let reached = self.read_back(&ranges, &mut ledger)?;
+                if !reached.is_whole && !self.is_full {
+                    return Ok(None);
+                } else if reads_back {
+                    // Those may be a successor's messages, which must stand. There is none if this generation lasts yet.
+                    waiter.wait(self.clients.generation.snapshot())?;
+                }
+                first_read.get_or_insert(reached);
+                let selection = changes.map(|changes| self.note_changes(changes, &mut ledger)).transpose()?;
+                self.send(pass, selection.filter(|_| !self.is_full).unwrap_or_default(), &mut ledger)?;
+                if !ledger.next_slice() {
+                    break;
+                }
+            }
         }
-        let (mut ledger, mut offsets) = (Ledger::new(), Offsets::new());
-        loop {
-            let changes = waiter.wait(changes_since(self.snapshot, self.relation, since))?;
-            if changes.is_none() && !self.is_full {
-                return Ok(None);
-            }
-            let reached = self.read_back(ranges, &mut ledger)?;
-            if !reached.is_whole && !self.is_full {
-                return Ok(None);
-            }
-            for (partition, offset) in reached.offsets {
-                offsets.entry(partition).and_modify(|least| *least = offset.min(*least)).or_insert(offset);
-            }
-            let selection = changes.map(|changes| self.note_changes(changes, &mut ledger)).transpose()?;
-            self.send(selection.filter(|_| !self.is_full).unwrap_or_default(), &mut ledger)?;
-            if !ledger.next_slice() {
-                break;
-            }
-        }
-        for (partition, runs) in self.sender.producer.flush()? {
+        let Reached { mut offsets, mut digests, .. } = first_read.expect("a round has a pass");
+        for (partition, runs) in self.clients.producer.flush()? {
             let offset = offsets.entry(partition).or_default();
-            for run in runs {
+            for (run, digest) in runs {
                 if run.start < *offset {
                     return Ok(None);
                 } else if run.start == *offset {
                     *offset = run.end;
+                    digests.insert(partition, digest);
                 }
             }
         }
-        Ok(Some(offsets))
+        Ok(Some((offsets, digests)))
     }
 
     /// Notes the last message of each key in `ranges`.
     fn read_back(&mut self, ranges: &Ranges, ledger: &mut Ledger<Candidate>) -> Result<Reached> {
-        let Sender { topic, settings: SinkSettings { signature: own, .. }, superseded, .. } = &mut *self.sender;
+        let Clients { topic, settings: SinkSettings { signature: own, .. }, superseded, .. } = &mut *self.clients;
         let own_header = own.to_string();
-        topic.read(ranges, |Found { partition, key, value, signature }| {
+        topic.read(ranges, |Found { partition, key, value, signature, .. }| {
             let other = signature.filter(|&it| it != own_header.as_bytes()).and_then(Signature::parse);
             if let Some(Signature { name, .. }) = other.filter(|other| other > own) {
                 let reason = format!("the newer sink \"{name}\" has taken over its topic; drop this one");
@@ -237,7 +239,7 @@ impl<'a> Round<'a> {
     fn note_changes(&mut self, mut change_feed: ChangeFeed, ledger: &mut Ledger<Candidate>) -> Result<Selection> {
         // The keys that were read back are known only by their bytes, and so can't be looked up.
         let (mut lookups, mut count, mut bytes) = (ledger.entries.is_empty().then(Vec::new), 0, 0);
-        while let Some(event) = self.sender.waiter.wait(change_feed.try_next())? {
+        while let Some(event) = self.clients.waiter.wait(change_feed.try_next())? {
             let ChangeFeedEvent::Changes(_, changes) = event else { continue };
             let (columns, mut firsts) = (pick(&changes.columns, &self.columns), Vec::new());
             let key_columns = pick(&columns, &self.key);
@@ -269,13 +271,13 @@ impl<'a> Round<'a> {
     }
 
     /// Sends what the ledger's keys need. A full round also sends the other rows in the ledger's slice.
-    fn send(&mut self, selection: Selection, ledger: &mut Ledger<Candidate>) -> Result<()> {
-        if !self.is_full && ledger.entries.is_empty() {
+    fn send(&mut self, pass: Pass, selection: Selection, ledger: &mut Ledger<Candidate>) -> Result<()> {
+        if ledger.entries.is_empty() && (!self.is_full || pass == Pass::Tombstones) {
             return Ok(());
         }
         for Candidate { key, misplaced, .. } in ledger.entries.values() {
-            for &(partition, _) in misplaced.iter().filter(|(_, has_value)| *has_value) {
-                self.sender.producer.send(partition, key, None, &self.epoch)?;
+            for &(partition, _) in misplaced.iter().filter(|(_, has_value)| *has_value && pass != Pass::Values) {
+                self.clients.producer.send(partition, key, None, &self.epoch)?;
             }
         }
         self.scan(selection, self.columns.clone(), |this, rows| {
@@ -289,18 +291,22 @@ impl<'a> Round<'a> {
                     continue;
                 } else if candidate.as_mut().is_some_and(|it| std::mem::replace(&mut it.has_row, true)) {
                     return Err(this.repeated(&key_columns, row));
+                } else if pass == Pass::Tombstones {
+                    continue;
                 }
                 let value = this.values.encode(rows.columns(), row)?;
                 if candidate.is_none_or(|it| it.needs(hash(value), this.is_full)) {
-                    this.sender.producer.send(partition_of(key, this.partitions), key, Some(value), &this.epoch)?;
+                    this.clients.producer.send(partition_of(key, this.partitions), key, Some(value), &this.epoch)?;
                 }
             }
             Ok(())
         })?;
-        for Candidate { key, .. } in
-            ledger.entries.values().filter(|it| !it.has_row && it.needs(TOMBSTONE, self.is_full))
+        for Candidate { key, .. } in ledger
+            .entries
+            .values()
+            .filter(|it| pass != Pass::Values && !it.has_row && it.needs(TOMBSTONE, self.is_full))
         {
-            self.sender.producer.send(partition_of(key, self.partitions), key, None, &self.epoch)?;
+            self.clients.producer.send(partition_of(key, self.partitions), key, None, &self.epoch)?;
         }
         Ok(())
     }
@@ -337,9 +343,9 @@ impl<'a> Round<'a> {
         mut visit: impl FnMut(&mut Self, RecordBatch) -> Result<()>,
     ) -> Result<()> {
         let streams =
-            self.sender.waiter.wait(self.snapshot.read(Read { relation: self.relation, selection, columns }))?;
+            self.clients.waiter.wait(self.snapshot.read(Read { relation: self.relation, selection, columns }))?;
         let mut batches = stream::select_all(streams);
-        while let Some(batch) = self.sender.waiter.wait(batches.try_next())? {
+        while let Some(batch) = self.clients.waiter.wait(batches.try_next())? {
             visit(self, batch)?;
         }
         Ok(())
@@ -353,6 +359,14 @@ impl<'a> Round<'a> {
             Vec::from_iter(self.key_fields.iter().zip(key_columns).map(text)).join(", ")
         ))
     }
+}
+
+/// Whether equal values of a type may be encoded differently, as `0` and `-0` are, or `1 day` and `24:00:00`.
+fn has_several_spellings(ty: Type) -> bool {
+    matches!(
+        ty.element().unwrap_or(ty),
+        Type::Numeric | Type::Real | Type::Double | Type::Interval | Type::Character(None) | Type::Foreign(_)
+    )
 }
 
 fn pick<T: Clone>(all: &[T], places: &[usize]) -> Vec<T> {

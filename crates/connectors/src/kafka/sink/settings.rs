@@ -22,9 +22,9 @@ pub struct SinkSettings {
 }
 
 /// Says which sink has sent a message. Of two that meet in a topic, the older gives way, or each would undo the other's messages for ever.
-#[derive(Clone, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Signature {
-    /// In microseconds since 1970.
+    /// In microseconds since 1970; but always after that of any sink that the topic had then, whatever the clocks say.
     pub created_at: i64,
     pub name: String,
 }

@@ -11,6 +11,7 @@ use rdkafka::{Message, Offset};
 use seamline_core::{Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
+use super::checkpoint::{Checkpoint, Digests, digest};
 use super::settings::SINK_HEADER;
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
@@ -30,6 +31,7 @@ pub type Ranges = BTreeMap<i32, Range<u64>>;
 /// A message that has been read back.
 pub struct Found<'a> {
     pub partition: i32,
+    pub offset: u64,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     /// Its [`SINK_HEADER`].
@@ -40,6 +42,8 @@ pub struct Found<'a> {
 pub struct Reached {
     /// The offsets behind those that were read.
     pub offsets: Offsets,
+    /// Those of the messages just before these offsets, where they were read.
+    pub digests: Digests,
     /// Whether there was a message at each offset. If not, some were deleted or lost.
     pub is_whole: bool,
 }
@@ -93,9 +97,27 @@ impl Topic {
         Ok(!self.read(&lasts, |_| Ok(()))?.is_whole)
     }
 
+    /// Whether the last message that a `checkpoint` accounts for is still there, in each partition that `starts` before it.
+    pub fn has_last_messages_of(&self, checkpoint: &Checkpoint, starts: &Offsets) -> Result<bool> {
+        let (mut sought, offsets) = (checkpoint.digests.clone(), &checkpoint.offsets);
+        sought.retain(|partition, _| starts.get(partition).is_some_and(|start| *start < offsets[partition]));
+        let lasts = sought.keys().map(|partition| (*partition, offsets[partition] - 1..offsets[partition])).collect();
+        self.read(&lasts, |Found { partition, offset, key, value, .. }| {
+            if offset + 1 == offsets[&partition] && sought.get(&partition) == Some(&digest(key, value)) {
+                sought.remove(&partition);
+            }
+            Ok(())
+        })?;
+        Ok(sought.is_empty())
+    }
+
     /// Visits the messages in these ranges, and perhaps some behind them, in each partition's order.
     pub fn read(&self, ranges: &Ranges, mut visit: impl FnMut(Found) -> Result<()>) -> Result<Reached> {
-        let mut reached = Reached { offsets: ranges.iter().map(|(&at, it)| (at, it.start)).collect(), is_whole: true };
+        let mut reached = Reached {
+            offsets: ranges.iter().map(|(&at, it)| (at, it.start)).collect(),
+            digests: Digests::new(),
+            is_whole: true,
+        };
         let unread = ranges.iter().filter(|(_, range)| !range.is_empty());
         let starts = Vec::from_iter(unread.map(|(&at, range)| (at, Offset::Offset(range.start as i64))));
         if starts.is_empty() {
@@ -129,8 +151,10 @@ impl Topic {
         let polled = poll_all();
         client.unassign().map_err(|error| self.brokers.down(error)).and(polled)?;
         for (partition, offset) in &mut reached.offsets {
-            reached.is_whole &= *offset >= ranges[partition].end;
-            *offset = ranges[partition].end.max(*offset);
+            if *offset < ranges[partition].end {
+                (*offset, reached.is_whole) = (ranges[partition].end, false);
+                reached.digests.remove(partition);
+            }
         }
         Ok(reached)
     }
@@ -140,20 +164,27 @@ impl Reached {
     fn take(&mut self, message: &BorrowedMessage, visit: &mut impl FnMut(Found) -> Result<()>) -> Result<()> {
         let partition = message.partition();
         let Some(mut packed) = Packed::behind(message) else {
-            self.pass(partition, message.offset());
-            let signature = header_of(message, SINK_HEADER);
-            return visit(Found { partition, key: message.key(), value: message.payload(), signature });
+            let (offset, signature) = (message.offset() as u64, header_of(message, SINK_HEADER));
+            return visit(self.pass(Found {
+                partition,
+                offset,
+                key: message.key(),
+                value: message.payload(),
+                signature,
+            }));
         };
         let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
             let Unpacked::Message(message) = next else { return Err(unreadable("a message is too large".into())) };
-            self.pass(partition, message.offset());
-            visit(Found { partition, key: message.key(), value: message.payload(), signature: None })?;
+            let (offset, signature) = (message.offset() as u64, None);
+            visit(self.pass(Found { partition, offset, key: message.key(), value: message.payload(), signature }))?;
         }
         Ok(())
     }
 
-    fn pass(&mut self, partition: i32, offset: i64) {
-        self.is_whole &= self.offsets.insert(partition, offset as u64 + 1) == Some(offset as u64);
+    fn pass<'a>(&mut self, found: Found<'a>) -> Found<'a> {
+        self.is_whole &= self.offsets.insert(found.partition, found.offset + 1) == Some(found.offset);
+        self.digests.insert(found.partition, digest(found.key, found.value));
+        found
     }
 }

@@ -43,6 +43,11 @@ impl RegisteredSchema {
         Ok(Self { id: id.map_err(|error| invalid(error.message))?, fields: fields.to_string() })
     }
 
+    /// Whether a `message` is framed with this schema's id.
+    pub fn frames(&self, message: &[u8]) -> bool {
+        message.get(1..5) == Some(&self.id.to_be_bytes())
+    }
+
     pub fn encoder(&self, fields: &[Field]) -> Result<Box<dyn Encoder>> {
         if self.fields.parse().ok() != Some(described(fields)) {
             return Err(SqlState::NOT_READY

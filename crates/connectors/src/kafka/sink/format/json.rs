@@ -3,6 +3,8 @@
 use arrow::array::ArrayRef;
 use seamline_core::Result;
 use seamline_sql::{Field, Type};
+use serde::de::IgnoredAny;
+use serde_json::{Deserializer, Value};
 
 use super::Encoder;
 
@@ -15,10 +17,33 @@ pub struct Json {
 impl Json {
     pub fn new(fields: &[Field]) -> Self {
         let member = |(index, Field { name, ty }): (usize, &Field)| {
-            (*ty, format!("{}{}:", if index == 0 { '{' } else { ',' }, serde_json::Value::from(&**name)))
+            (*ty, format!("{}{}:", if index == 0 { '{' } else { ',' }, Value::from(&**name)))
         };
         Self { members: fields.iter().enumerate().map(member).collect(), text: String::new() }
     }
+
+    /// Whether an `object` has just these members, in this order, and none in another spelling than its field's type gives.
+    pub fn spells_like(&self, object: &[u8]) -> bool {
+        let after_member = |text: &'_ [u8], (ty, before): &(Type, String)| {
+            let mut values = Deserializer::from_slice(text.strip_prefix(before.as_bytes())?).into_iter::<IgnoredAny>();
+            values.next()?.ok()?;
+            let value = str::from_utf8(&text[before.len()..][..values.byte_offset()]).ok()?;
+            respelt(*ty, value).is_none_or(|own| own == value).then_some(before.len() + value.len())
+        };
+        let rest = self.members.iter().try_fold(object, |text, member| Some(&text[after_member(text, member)?..]));
+        rest == Some(b"}")
+    }
+}
+
+/// How a type spells the scalar that is written as `json`, if it can hold that.
+fn respelt(ty: Type, json: &str) -> Option<String> {
+    let text = match serde_json::from_str(json).ok()? {
+        Value::String(text) => text,
+        Value::Number(_) | Value::Bool(_) => json.into(),
+        Value::Null | Value::Array(_) | Value::Object(_) => return None,
+    };
+    let mut own = String::new();
+    ty.print_json(&ty.parse([Some(&*text)]).ok()?, 0, &mut own).ok().map(|()| own)
 }
 
 impl Encoder for Json {

@@ -30,6 +30,14 @@ impl SinkFormat {
         Ok(Self::Avro { key: RegisteredSchema::new(registry, topic, "key", keys).await?, value })
     }
 
+    /// Whether a `key` is in this format, but not as a sink with these `key_fields` writes it.
+    pub fn has_other_keys_than(&self, key_fields: &[Field], key: &[u8]) -> bool {
+        match self {
+            Self::Json => key.starts_with(b"{") && !Json::new(key_fields).spells_like(key),
+            Self::Avro { key: schema, .. } => key.starts_with(&[0]) && !schema.frames(key),
+        }
+    }
+
     /// For keys, and for values.
     pub fn encoders(&self, [keys, values]: [&[Field]; 2]) -> Result<[Box<dyn Encoder>; 2]> {
         Ok(match self {

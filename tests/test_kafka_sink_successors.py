@@ -1,0 +1,86 @@
+"""A Kafka sink that is created again takes its topic over as it is, and no reader loses a live row."""
+
+import pytest
+
+from harness import patiently, refused, until
+from harness.clocks import wrong_clock
+from harness.kafka import Tansu
+from harness.limited_broker import LimitedBroker
+from harness.readback import Readback
+from harness.registry import Registry
+from test_kafka_sinks import await_same_rows, sink
+
+
+def raw(data, _is_key):
+    return data
+
+
+@pytest.mark.parametrize("format", ["json", "avro"])
+def test_a_sink_that_is_created_again_must_spell_its_keys_as_before(stack, mock, launch, format):
+    options = {"format": format} | (
+        {"schema_registry": stack.enter_context(Registry()).url} if format == "avro" else {}
+    )
+    cluster = launch(workers=1)
+    mock.create("out", 2)
+    cluster.sql(
+        "CREATE TABLE t (a int, b numeric(5, 1), v text, PRIMARY KEY (a, b))",
+        "INSERT INTO t VALUES (1, 2, 'x'), (3, 4, 'y')",
+        "CREATE MATERIALIZED VIEW as_text AS SELECT a::text, b, v FROM t",
+        "CREATE MATERIALIZED VIEW finer AS SELECT a, b::numeric(5, 2), v FROM t",
+        "CREATE MATERIALIZED VIEW same AS SELECT upper(v) AS v, b, a FROM t",
+        sink(mock, "t", "a, b", **options),
+    )
+    topic = stack.enter_context(Readback(mock, "out", raw))
+    until(lambda: len(topic.poll()) == 2, "the topic has the rows")
+    cluster.sql("DROP SINK s")
+    for relation, key in [("t", "b, a"), ("t", "a"), ("t", "a, b, v"), ("as_text", "a, b"), ("finer", "a, b")]:
+        with refused("22023", "use a new topic"):
+            cluster.sql(sink(mock, relation, key, **options))
+    cluster.sql(sink(mock, "same", "a, b", **options))
+    until(lambda: len(topic.poll()) >= 4, "the topic has the new rows")
+    assert len(topic.rows) == 2 and all(it.value for it in topic.messages)
+
+
+def test_a_sink_that_is_created_again_after_partitions_were_added_moves_no_key(stack, tmp_path, launch):
+    broker = stack.enter_context(LimitedBroker(partitions=2))
+    tansu = stack.enter_context(Tansu(tmp_path, broker))
+    tansu.create("out", 3)
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 100)", sink(tansu, "t"))
+    with Readback(tansu, "out") as topic:
+        topic.await_rows(cluster.sql("SELECT * FROM t"))
+    broker.partitions = 3
+    topic = stack.enter_context(Readback(tansu, "out"))
+    for id in 101, 102:
+        cluster.sql("DROP SINK s", sink(tansu, "t"), f"INSERT INTO t VALUES ({id})")
+        topic.await_rows(cluster.sql("SELECT * FROM t"))
+        assert len(topic.messages) == id and {it.raw.partition() for it in topic.messages} == {0, 1}
+
+
+def test_a_sink_that_is_created_again_on_a_worker_whose_clock_is_behind_runs(stack, mock, tmp_path, launch):
+    cluster = launch(workers=2)
+    cluster.restart("worker-1", wrong_clock(tmp_path, -600))
+    mock.create("out", 1)
+    patiently(cluster.sql, "FLUSH")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)", sink(mock, "t"))
+    topic = stack.enter_context(Readback(mock, "out"))
+    topic.await_rows([(1,)])
+    cluster.sql("DROP SINK s", sink(mock, "t"), "INSERT INTO t VALUES (2)", worker=1)
+    topic.await_rows([(1,), (2,)])
+
+
+def test_a_key_that_only_changes_its_spelling_stays_for_a_reader(mock, launch):
+    cluster = launch(workers=1)
+    mock.create("out", 1)
+    cluster.sql(
+        "CREATE TABLE t (n int PRIMARY KEY, id numeric)",
+        "INSERT INTO t SELECT n, n FROM generate_series(1, 20) n",
+        sink(mock, "t"),
+        f"CREATE TABLE back (n int, id numeric(9, 2) PRIMARY KEY) {mock.source('out', format='upsert-json')}",
+    )
+    until(lambda: cluster.value("SELECT count(*) FROM back") == 20, "the rows have come back")
+    cluster.sql("UPDATE t SET id = round(id, 2)")
+    for n in 21, 22:
+        cluster.sql(f"INSERT INTO t VALUES ({n}, {n}.00)")
+        until(lambda n=n: cluster.sql(f"SELECT * FROM back WHERE n = {n}"), "a later row has come back")
+    await_same_rows(cluster, "back", "t")
