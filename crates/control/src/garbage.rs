@@ -23,6 +23,13 @@ impl Holdings {
         self.0.iter().flat_map(|upload| &upload.changelog_segments).copied().collect()
     }
 
+    /// All names that the workers have given out in their `generation`.
+    pub fn given_out(&self, generation: Generation) -> impl Iterator<Item = ObjectName> {
+        self.0.iter().zip(0..).flat_map(move |(upload, writer)| {
+            (0..upload.next_sequence).map(move |sequence| ObjectName::new(generation, writer, sequence))
+        })
+    }
+
     /// The names that the workers held at an `earlier` commit of the same generation, or have given out since, and hold no more.
     pub fn released_since(&self, earlier: &Self, generation: Generation) -> Vec<ObjectName> {
         let mut released = Vec::new();

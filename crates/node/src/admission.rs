@@ -93,7 +93,7 @@ impl Environment {
             }
         }
         loop {
-            link.sender.post(&Plea::Proof(bucket.location().into()));
+            link.sender.post(&Plea::Proof(bucket.location()));
             match link.receiver.recv::<Result<_>>().await?? {
                 Verdict::Accepted => return Ok(()),
                 Verdict::WantsObject(object) => bucket.put(object, Default::default()).await?,

@@ -131,23 +131,26 @@ impl Access {
             .collect()
     }
 
+    /// TLS for a command that listens nowhere, and so takes a certificate for any host.
+    pub fn client_tls(&self) -> Result<Option<ClientConfig>> {
+        let (Some(cert), Some(key), Some(ca)) = (&self.tls_cert, &self.tls_key, &self.tls_ca) else { return Ok(None) };
+        Ok(Some(trusting(roots(ca)?).with_client_auth_cert(certificates(cert)?, private_key(key)?)?))
+    }
+
     fn tls(&self) -> Result<Option<Tls>> {
         let (Some(cert), Some(key), Some(ca)) = (&self.tls_cert, &self.tls_key, &self.tls_ca) else { return Ok(None) };
-        let (chain, roots, host) = (certificates(cert)?, roots(ca)?, self.host());
-        let key =
-            PrivateKeyDer::from_pem_file(key).with_context(|| format!("can't read the key in {}", key.display()))?;
+        let (chain, roots, key, host) = (certificates(cert)?, roots(ca)?, private_key(key)?, self.host());
         // Peers would refuse it, and could tell only their own logs why.
         let name = ServerName::try_from(host.trim_matches(['[', ']']))?;
         let provider = Arc::new(default_provider());
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build()?;
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
         let verdict = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now());
         verdict.with_context(|| format!("{} is no certificate for {host} by {}", cert.display(), ca.display()))?;
 
         let server = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-        let server = server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key());
+        let server = server.with_no_client_auth().with_single_cert(chain, key);
         let server = server.context("the key doesn't go with the certificate")?;
-        let client = trusting(roots).with_client_auth_cert(chain, key)?;
-        Ok(Some(Tls { server: server.into(), client: client.into() }))
+        Ok(self.client_tls()?.map(|client| Tls { server: server.into(), client: client.into() }))
     }
 
     /// The name at which others reach us.
@@ -200,4 +203,8 @@ fn read_secret(path: &Path) -> Result<Vec<u8>> {
     let secret = std::fs::read(path).with_context(|| format!("can't read the secret in {}", path.display()))?;
     ensure!(!secret.trim_ascii().is_empty(), "{} is empty", path.display());
     Ok(secret.trim_ascii().to_vec())
+}
+
+fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(file).with_context(|| format!("can't read the key in {}", file.display()))
 }

@@ -124,8 +124,8 @@ pub async fn restore(RestoreOptions { from, epoch, dir, store, meta, access }: R
         (Some(_), Some(_)) => eprintln!("warning: no key is kept in a store, so give --key-file to the new nodes too"),
         (None, _) => {}
     }
-    let (store, tls) = (store.unwrap_or_else(|| dir.join("store").to_string_lossy().into()), access.keys()?.tls);
-    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
+    let (store, tls) = (store.unwrap_or_else(|| dir.join("store").to_string_lossy().into()), access.client_tls()?);
+    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref());
     let (store, log) = (open(&store)?, log.context("can't open the commit log")?);
     let copied = backup::restore(&backups, epoch, ClusterId(rand::random()), &store, log).await;
     report("Restored", epoch, &copied.context("the restore has failed")?);

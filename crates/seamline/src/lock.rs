@@ -17,7 +17,8 @@ pub const GRACE: Duration = Duration::from_secs(2);
 
 /// Makes the folder if need be, and holds it until this process ends.
 pub fn hold(dir: &Path) -> Result<()> {
-    let file = fs::create_dir_all(dir).and_then(|()| File::options().create(true).append(true).open(dir.join(FILE)));
+    let file = seamline_store::create_folder(dir)
+        .and_then(|()| File::options().create(true).append(true).open(dir.join(FILE)));
     let file = file.with_context(|| format!("can't use the folder {}", dir.display()))?;
     await_free(dir)?;
     control(&file, libc::F_SETLK).with_context(|| format!("can't lock {}; is it in use?", dir.display()))?;

@@ -31,8 +31,8 @@ pub struct Options {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Options { store, meta, old_site_is_off, access }: Options) -> Result<()> {
-    let tls = access.keys()?.tls;
-    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
+    let tls = access.client_tls()?;
+    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref());
     let bucket = Bucket::open(&store).with_context(|| format!("can't open the store {store}"))?;
     let log = log.context("can't open the commit log")?;
     let mirror = Mirror::new(log.clone(), bucket);

@@ -61,7 +61,10 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
         Err(_) => store.drawing_on_reserve(retry_for(TIMEOUT, || store.fingerprint())).await?,
     };
     let known = retry_for(TIMEOUT, || prepare(&origin, commit, to)).await?;
+    let to = &to.known_by(ORIGIN.0, ORIGIN.1);
     let copied = copy(store, commit, to, &known).await?;
+    // Without conditional writes, another store's first backup may have taken the destination since.
+    check_origin(&retry_for(TIMEOUT, || to.get_file(ORIGIN.0, ORIGIN.1)).await?, &origin)?;
     let name = epoch.0.to_string();
     retry_for(TIMEOUT, || to.put_file(ENTRIES, &name, bytes.clone())).await.map(|()| copied)
 }
@@ -70,12 +73,9 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
 async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> {
     if !to.has_file(ORIGIN.0, ORIGIN.1).await? {
         check_empty(to, "the destination is neither empty nor a backup").await?;
-        to.put_file(ORIGIN.0, ORIGIN.1, origin.to_owned().into()).await?;
-    } else if to.get_file(ORIGIN.0, ORIGIN.1).await? != origin {
-        return Err(
-            SqlState::INVALID_ARGUMENT.error("the destination has backups of another store; choose an empty one")
-        );
+        to.put_file_once(ORIGIN.0, ORIGIN.1, origin.to_owned().into()).await?;
     }
+    check_origin(&to.get_file(ORIGIN.0, ORIGIN.1).await?, origin)?;
     to.delete_abandoned(ABANDONED_AFTER).await?;
     let mut known = Extents::new();
     if let Some(latest) = latest_sound(to).await? {
@@ -89,6 +89,11 @@ async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> 
         known = extents_of(to, &latest).await.unwrap_or_default();
     }
     Ok(known)
+}
+
+fn check_origin(found: &[u8], origin: &str) -> Result<()> {
+    let reason = "the destination has backups of another store; choose an empty one";
+    if found == origin.as_bytes() { Ok(()) } else { Err(SqlState::INVALID_ARGUMENT.error(reason)) }
 }
 
 /// The commit of the latest backup whose entry is not damaged.
@@ -136,7 +141,8 @@ pub async fn restore(
         check_empty(store, "the store is not empty").await?;
         store.put_file(ORIGIN.0, RESTORING, origin).await?;
     }
-    let copied = copy(backups, &commit, store, &Extents::new()).await?;
+    let mounted = &store.known_by(ORIGIN.0, RESTORING);
+    let copied = copy(backups, &commit, mounted, &Extents::new()).await?;
 
     // The original may still be running at these addresses. It would refuse every call, but needn't be asked.
     commit.members.iter_mut().for_each(|member| member.address = Default::default());
@@ -144,7 +150,7 @@ pub async fn restore(
     // No name of an object that an interrupted restore of a later epoch has left is used again.
     let used = store.list().await?.iter().map(|object| object.generation).fold(entry.generation, Generation::max);
     let entry = Entry { number: 1, cluster, generation: Generation(used.0 + 1), commit: Some(commit), ..entry };
-    futures::try_join!(mirror.copy(&entry), store.label(cluster))?;
+    futures::try_join!(mirror.copy(&entry), mounted.label(cluster))?;
     log.append_for_a_command(0, &entry).await?;
     store.delete_file(ORIGIN.0, RESTORING).await.map(|()| copied)
 }

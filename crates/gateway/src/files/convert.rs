@@ -1,10 +1,10 @@
-//! A Parquet column as a table's. Whatever the two types are, the result is that of printing each value and parsing the text.
+//! A Parquet column as a table's. Each value stays what it is, or is rounded as the table's type demands.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Int64Type, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Lists, Type, Zone};
 
@@ -32,18 +32,19 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
         Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
         Time32(_) | Time64(_) if ty == Type::Time => (ty, cast(values, &Utf8)?),
         // Old writers don't mark their strings as such.
-        Utf8View | BinaryView | Time32(_) | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
+        Boolean | Utf8View | BinaryView | Time32(_) | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
         BinaryView | FixedSizeBinary(_) if ty == Type::Bytea => (ty, cast(values, &Binary)?),
         FixedSizeBinary(16) if ty == Type::Uuid => (ty, values.clone()),
-        Boolean if is_text || ty == Type::Boolean => (Type::Boolean, values.clone()),
+        Boolean if ty == Type::Boolean => (ty, values.clone()),
         _ if given.is_integer() && is_integer => (ty, cast(values, &ty.data_type()).map_err(|_| out_of_range(ty))?),
         _ if given.is_integer() && takes_numbers => return convert(&cast(values, &Decimal128(20, 0))?, ty, zone),
         &(Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits, scale)) if takes_numbers => {
             (if is_numeric { ty } else { Type::Numeric }, cast(values, &Decimal128(digits, scale))?)
         }
         Decimal256(..) if takes_numbers => (Type::Text, cast(values, &Utf8)?),
-        Float16 | Float32 if takes_numbers => (Type::Real, cast(values, &Float32)?),
-        Float64 if takes_numbers => (Type::Double, values.clone()),
+        Float16 | Float32 if is_text || ty == Type::Real => (Type::Real, cast(values, &Float32)?),
+        // The fewest digits that tell one narrow float from another would be another number in any wider type.
+        Float16 | Float32 | Float64 if takes_numbers => (Type::Double, cast(values, &Float64)?),
         Date32 if takes_times => (Type::Date, values.clone()),
         Timestamp(unit, _) if zone == Zone::UTC && matches!(ty, Type::Timestamp | Type::TimestampTz) => {
             (ty, microseconds(values, *unit)?)
@@ -59,18 +60,30 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
     let mut text = String::new();
     let ranges = Vec::from_iter((0..values.len()).map(|row| {
         let start = text.len();
-        values.is_valid(row).then(|| own.print_in(zone, &values, row, &mut text))?;
-        Some(start..text.len())
+        values.is_valid(row).then_some(())?;
+        match values.as_primitive_opt::<Float64Type>().map(|floats| floats.value(row)) {
+            Some(float) if !is_text && is_whole(float) => text += &format!("{float:.0}"),
+            _ => own.print_in(zone, &values, row, &mut text),
+        }
+        let whole =
+            text[start..].split_once('.').filter(|(_, fraction)| is_integer && fraction.bytes().all(|it| it == b'0'));
+        Some(start..whole.map_or(text.len(), |(whole, _)| start + whole.len()))
     }));
     ty.parse_in(zone, ranges.into_iter().map(|range| Some(&text[range?]))).map_err(|(_, error)| error)
 }
 
-/// Nanoseconds are rounded.
+/// Whether a float may be an integer of 64 bits, all of whose digits count.
+fn is_whole(float: f64) -> bool {
+    float.fract() == 0.0 && float.abs() <= u64::MAX as f64
+}
+
+/// Nanoseconds are rounded. Their extremes stand for infinity, and so stay out of the range of timestamps.
 fn microseconds(values: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
     let micros = |ticks: i64| match unit {
         TimeUnit::Second => ticks.saturating_mul(1_000_000),
         TimeUnit::Millisecond => ticks.saturating_mul(1000),
         TimeUnit::Microsecond => ticks,
+        TimeUnit::Nanosecond if ticks.saturating_abs() == i64::MAX => ticks,
         TimeUnit::Nanosecond => ticks.saturating_add(500).div_euclid(1000),
     };
     Ok(Arc::new(

@@ -2,6 +2,7 @@
 //!
 //! > No file is listed, read or written unless it lies in one of them, on the worker that does so, once all links are followed.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -171,24 +172,30 @@ async fn list_objects(
     pattern: Option<Pattern>,
 ) -> object_store::Result<Vec<File>> {
     let file = |url, object: ObjectMeta| File { url, bytes: object.size, version: object.e_tag };
-    // Some tools mark a folder with an empty object.
-    let is_marker = |object: &ObjectMeta| object.size == 0 && object.location.extension().is_none();
     let prefix = key(start)?;
+    // Some tools mark a folder with an empty object. One whose name is like a file's is told by the objects beneath it.
+    let may_be_file = |object: &ObjectMeta| {
+        object.size > 0 || object.location.extension().is_some_and(|extension| !extension.ends_with("_$folder$"))
+    };
+    let (mut files, mut folders) = (Vec::new(), HashSet::new());
     if pattern.is_none() && !prefix.as_ref().is_empty() {
         match bucket.head(&prefix).await {
-            Ok(object) if !is_marker(&object) => return Ok(vec![file(start.into(), object)]),
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Ok(object) if object.size > 0 => return Ok(vec![file(start.into(), object)]),
+            Ok(object) => files.extend(may_be_file(&object).then(|| file(start.into(), object))),
+            Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(error),
         }
     }
-    let pattern = pattern.unwrap_or_else(Pattern::whole_folder);
-    let (mut objects, mut files) = (bucket.list(Some(&prefix)), Vec::new());
+    let (pattern, mut objects) = (pattern.unwrap_or_else(Pattern::whole_folder), bucket.list(Some(&prefix)));
     while let Some(object) = objects.try_next().await? {
         let path = object.location.as_ref().strip_prefix(prefix.as_ref()).unwrap_or_default().trim_start_matches('/');
-        if pattern.matches(path) && !is_marker(&object) {
-            files.push(file(format!("{start}/{path}"), object));
+        let url = format!("{start}/{path}");
+        folders.extend(url.match_indices('/').map(|(at, _)| url[..at].to_owned()));
+        if !path.is_empty() && pattern.matches(path) && may_be_file(&object) {
+            files.push(file(url, object));
         }
     }
+    files.retain(|file| file.bytes > 0 || !folders.contains(&file.url));
     Ok(files)
 }
 

@@ -6,6 +6,7 @@
 mod convert;
 mod export;
 mod external;
+mod int96;
 mod new_file;
 mod pages;
 mod parquet;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::Schema;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
-use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::ParquetMetaDataReader;
 use percent_encoding::percent_decode_str;
 use seamline_core::{Error, Result, SqlState, memory};
@@ -20,6 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::convert::convert;
 use super::external::OpenFile;
+use super::int96;
 use super::pages::Pages;
 use crate::copy::malformed;
 use crate::value::unpacked_bytes;
@@ -53,7 +53,8 @@ pub struct ParquetReader {
 }
 
 enum Source {
-    Column(usize),
+    /// A column of the file, and what decodes its values further than the library has.
+    Column(usize, fn(&ArrayRef) -> ArrayRef),
     /// The one value that a folder named `column=value` gives.
     Partition(ArrayRef),
 }
@@ -68,14 +69,15 @@ struct Group {
 
 impl ParquetReader {
     pub fn new(file: OpenFile, bytes: Range<u64>, target: Target, zone: Zone) -> Result<Self> {
-        let metadata = metadata(&file)?;
+        let (metadata, int96) = metadata(&file)?;
         let mut sources = Vec::new();
         for (&column, ty) in target.columns.iter().zip(target.types()) {
             let name = &target.relation.columns[column].name;
-            let source = source(metadata.schema(), &file.file.url, name, ty, zone);
+            let source = source(metadata.schema(), &int96, &file.file.url, name, ty, zone);
             sources.push((source.map_err(|error| at(format!("column {name}"), error))?, ty));
         }
-        let is_read = |&index: &usize| sources.iter().any(|it| matches!(it.0, Source::Column(read) if read == index));
+        let is_read =
+            |&index: &usize| sources.iter().any(|it| matches!(it.0, Source::Column(read, _) if read == index));
         let projection = (0..metadata.schema().fields().len()).filter(is_read).collect();
         let all = metadata.metadata().row_groups();
         let group_at = |place| (u128::from(place) * all.len() as u128 / u128::from(file.file.bytes)) as usize;
@@ -145,7 +147,9 @@ impl ParquetReader {
                 Source::Partition(value) => {
                     return Ok(take(value, &UInt32Array::from(vec![0; batch.num_rows()]), None)?);
                 }
-                Source::Column(index) => batch.column(self.projection.partition_point(|other| other < index)),
+                Source::Column(index, decode) => {
+                    &decode(batch.column(self.projection.partition_point(|other| other < index)))
+                }
             };
             convert(values, *ty, self.zone).map_err(|error| {
                 let fault = |row| Some((row, convert(&alone(values, row).ok()?, *ty, self.zone).err()?));
@@ -165,7 +169,8 @@ fn alone(values: &ArrayRef, row: usize) -> Result<ArrayRef> {
     Ok(take(values, &UInt32Array::from(vec![row as u32]), None)?)
 }
 
-fn metadata(file: &OpenFile) -> Result<ArrowReaderMetadata> {
+/// What the footer says, and which columns have [`int96`] timestamps.
+fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, Vec<usize>)> {
     let end = file.file.bytes.saturating_sub(TAIL_BYTES);
     let length = match file.read(end..file.file.bytes)?[..] {
         [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
@@ -178,7 +183,7 @@ fn metadata(file: &OpenFile) -> Result<ArrowReaderMetadata> {
             SqlState::LIMIT_EXCEEDED.error("its footer is too large for a worker's --memory; write smaller files")
         );
     }
-    let footer = Arc::new(ParquetMetaDataReader::decode_metadata(&file.read(start..end)?).map_err(unreadable)?);
+    let footer = ParquetMetaDataReader::decode_metadata(&file.read(start..end)?).map_err(unreadable)?;
     if footer.row_groups().iter().map(|group| i128::from(group.num_rows())).sum::<i128>()
         != footer.file_metadata().num_rows().into()
     {
@@ -188,32 +193,12 @@ fn metadata(file: &OpenFile) -> Result<ArrowReaderMetadata> {
         .with_skip_arrow_metadata(true)
         .with_arrow_string_type(Some(ArrowStringType::Utf8View))
         .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
-    let metadata = ArrowReaderMetadata::try_new(footer.clone(), options).map_err(unreadable)?;
-
-    // Spark's timestamps would be read as nanoseconds, which wrap around outside the years 1678 to 2261.
-    let leaves = metadata.parquet_schema();
-    let is_spark = |&leaf: &usize| leaves.column(leaf).physical_type() == PhysicalType::INT96;
-    let mut fields = metadata.schema().fields().to_vec();
-    for root in (0..leaves.num_columns()).filter(is_spark).map(|leaf| leaves.get_column_root_idx(leaf)) {
-        fields[root] = in_microseconds(&fields[root]);
-    }
-    if fields[..] == metadata.schema().fields()[..] {
-        return Ok(metadata);
-    }
-    ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(Schema::new(fields).into()))
-        .map_err(unreadable)
-}
-
-fn in_microseconds(field: &Field) -> FieldRef {
-    Arc::new(field.clone().with_data_type(match field.data_type() {
-        DataType::Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        DataType::List(element) => DataType::List(in_microseconds(element)),
-        other => other.clone(),
-    }))
+    let int96 = int96::columns(footer.file_metadata().schema_descr());
+    Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, int96))
 }
 
 /// Where the file at `url` has a column. A name in another case counts if it is the only such.
-fn source(schema: &Schema, url: &str, name: &str, ty: Type, zone: Zone) -> Result<Source> {
+fn source(schema: &Schema, int96: &[usize], url: &str, name: &str, ty: Type, zone: Zone) -> Result<Source> {
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
     };
@@ -221,7 +206,9 @@ fn source(schema: &Schema, url: &str, name: &str, ty: Type, zone: Zone) -> Resul
     match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
         // A wrong type shows without any rows.
         (&[index], _) | ([], &[index]) => {
-            convert(&new_empty_array(schema.field(index).data_type()), ty, zone).map(|_| Source::Column(index))
+            let decode = if int96.contains(&index) { int96::timestamps } else { ArrayRef::clone };
+            convert(&decode(&new_empty_array(schema.field(index).data_type())), ty, zone)?;
+            Ok(Source::Column(index, decode))
         }
         ([], []) => {
             let mut folders = url.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));

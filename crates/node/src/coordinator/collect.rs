@@ -85,8 +85,9 @@ impl Collector {
                     let (commit, holdings) = &*latest;
                     let earlier = self.earlier_horizons(commit, &mut horizons).await?;
                     let mut objects = self.follow(holdings.changelog_segments(), &mut changelog_segments).await?;
-                    if let Some(last) = judged_by.as_ref().filter(|last| last.0.generation == commit.generation) {
-                        objects.extend(holdings.released_since(&last.1, commit.generation));
+                    match judged_by.as_ref().filter(|last| last.0.generation == commit.generation) {
+                        Some(last) => objects.extend(holdings.released_since(&last.1, commit.generation)),
+                        None => objects.extend(holdings.given_out(commit.generation)),
                     }
                     objects.extend(listings.try_recv().unwrap_or_default());
                     let mut objects = BTreeSet::from_iter(objects);

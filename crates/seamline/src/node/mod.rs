@@ -99,7 +99,8 @@ impl Identity {
         let log = CommitLog::open(self.meta.as_deref(), &self.store, tls.as_ref().map(|tls| &*tls.client));
         let log = log.context("can't open the commit log")?;
         let bucket = Bucket::open(&self.store).with_context(|| format!("can't open the store {}", self.store))?;
-        let bucket = if self.slow_store { bucket.slowed() } else { bucket }.repairing().remembered_in(&self.dir);
+        let bucket = if self.slow_store { bucket.slowed() } else { bucket };
+        let bucket = bucket.repairing().telling_endpoints_apart().remembered_in(&self.dir);
         let network = Arc::new(Tcp::new(peer, tls, peers)?);
         let environment = Environment {
             network,

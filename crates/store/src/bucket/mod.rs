@@ -14,6 +14,7 @@
 
 mod damage;
 mod delete;
+mod fingerprint;
 mod hangs;
 mod hedge;
 mod probe;
@@ -36,7 +37,7 @@ use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use seamline_core::{ClusterId, Commit, Error, Extent, ObjectName, Position, Result, SqlState, Timeline};
 use serde::Serialize;
@@ -65,10 +66,6 @@ const PROBE: &str = "probe";
 /// Over how many such paths the nodes of a bucket spread their probes. A store may serve the requests for one key in turn, and
 /// those of 120 workers then never end. A path for each process would leave an object behind at each restart.
 const PROBE_PATHS: u64 = 256;
-/// A path outside those folders, of an object that is written once. See [`Bucket::fingerprint`].
-const MARKER: &str = "marker";
-/// A folder with the fingerprint that this store gives at each location. Each file is written once. See [`Bucket::equate`].
-const ALIASES: &str = "aliases";
 /// A folder of labels, which are empty files: one named by the cluster's id and, on a disk, one for each leader's term.
 const CLUSTER: &str = "cluster";
 /// The folder and the name of an empty file. See [`Bucket::initialize`].
@@ -114,6 +111,10 @@ pub struct Bucket {
     served: Option<Arc<Served>>,
     /// Its URL or canonical path, if it was opened by one.
     location: Arc<str>,
+    /// See [`Self::telling_endpoints_apart`].
+    endpoint: Option<Arc<str>>,
+    /// See [`Self::known_by`].
+    landmark: Option<Arc<Path>>,
     /// If that is what it is.
     folder: Option<Arc<str>>,
     /// For each [`Direction`].
@@ -148,6 +149,8 @@ impl Bucket {
             term: Arc::default(),
             served: None,
             location: Arc::default(),
+            endpoint: None,
+            landmark: None,
             folder: None,
             traffic: Arc::default(),
             throttles: Throttles::default(),
@@ -194,7 +197,7 @@ impl Bucket {
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;
-        std::fs::create_dir_all(folder).map_err(unavailable)?;
+        create_folder(folder.as_ref()).map_err(unavailable)?;
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
         Ok(Self { location, folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
@@ -227,6 +230,11 @@ impl Bucket {
             self.put_file(CLUSTER, &term_label(cluster, timeline), Bytes::new()).await?;
         }
         self.label(cluster).await
+    }
+
+    /// The same, but a folder is out of reach while it lacks this file, as it does once it is unmounted.
+    pub(crate) fn known_by(&self, folder: &str, name: &str) -> Self {
+        Self { landmark: Some(Path::from_iter([folder, name]).into()), ..self.clone() }
     }
 
     /// Keeps a [`Note`] in a node's own folder of what it [relies on](Self::rely_on).
@@ -307,10 +315,10 @@ impl Bucket {
         {
             return absent(refusal.message);
         }
-        let Some(cluster) = self.cluster.get() else { return Ok(()) };
         let term = term.filter(|_| self.folder.is_some());
-        let label = term.map_or_else(|| cluster.to_string(), |timeline| term_label(cluster, timeline));
-        let path = Path::from_iter([CLUSTER, &label]);
+        let name = |cluster: &ClusterId| term.map_or_else(|| cluster.to_string(), |it| term_label(cluster, it));
+        let label = self.cluster.get().map(|cluster| Path::from_iter([CLUSTER, &name(cluster)]));
+        let Some(path) = label.or_else(|| self.landmark.as_deref().cloned()) else { return Ok(()) };
         let found = if self.folder.is_some() { self.objects.head(&path).await } else { self.head(&path).await };
         match found {
             Err(object_store::Error::NotFound { .. }) => {
@@ -399,75 +407,6 @@ impl Bucket {
         self.last_failure.lock().as_ref().is_some_and(|(at, _)| at.elapsed() < span)
     }
 
-    /// Its URL or canonical path on this node. Another node may mount the same folder elsewhere.
-    pub fn location(&self) -> &str {
-        &self.location
-    }
-
-    /// Tells this store from any copy of it. The contents can't tell, as a copy has the same. Others may record it, so from
-    /// now on it stays the same at this location, unless the store takes no writes.
-    pub async fn fingerprint(&self) -> Result<String> {
-        let local = self.local_fingerprint().await?;
-        match self.settle(&local, &local).await {
-            Ok(fingerprint) => Ok(fingerprint),
-            Err(_) => self.tentative_fingerprint().await,
-        }
-    }
-
-    /// The same, but a location that is new to the store may yet get that of another.
-    pub async fn tentative_fingerprint(&self) -> Result<String> {
-        let local = self.local_fingerprint().await?;
-        Ok(self.alias_of(&local).await?.unwrap_or(local))
-    }
-
-    /// Has the store give one fingerprint here, and where it has the `other` [local one](Self::local_fingerprint). The caller must
-    /// have proof that it is the same store. A location that has a fingerprint keeps it, so if both have, they may still differ.
-    pub async fn equate(&self, other: &str) -> Result<()> {
-        let local = self.local_fingerprint().await?;
-        let ours = self.alias_of(&local).await?;
-        let theirs = self.settle(other, ours.as_deref().unwrap_or(other)).await?;
-        self.settle(&local, &theirs).await.map(drop)
-    }
-
-    /// Gives a location this `fingerprint`, unless it has one. Returns the one that it has.
-    async fn settle(&self, local: &str, fingerprint: &str) -> Result<String> {
-        if let Some(settled) = self.alias_of(local).await? {
-            return Ok(settled);
-        }
-        let path = Path::from_iter([ALIASES, &alias_name(local)]);
-        let created = self.objects.put_opts(&path, fingerprint.to_owned().into(), PutMode::Create.into());
-        match self.while_mounted(unhedged(created)).await {
-            Ok(_) => Ok(fingerprint.into()),
-            Err(error) => self.alias_of(local).await?.ok_or_else(|| unavailable(error)),
-        }
-    }
-
-    /// A copy has the aliases too, but none of them is named after its own marker.
-    async fn alias_of(&self, local: &str) -> Result<Option<String>> {
-        let name = alias_name(local);
-        if !self.has_file(ALIASES, &name).await? {
-            return Ok(None);
-        }
-        Ok(Some(String::from_utf8_lossy(&self.get_file(ALIASES, &name).await?).into()))
-    }
-
-    /// Where the store is for this node, and when and as which file its marker was made.
-    pub async fn local_fingerprint(&self) -> Result<String> {
-        let path = MARKER.into();
-        let marker = match self.while_mounted(self.head(&path)).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                let created = self.objects.put_opts(&path, PLACEHOLDER.as_slice().into(), PutMode::Create.into());
-                match unhedged(created).await {
-                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => self.head(&path).await,
-                    Err(error) => Err(error),
-                }
-            }
-            found => found,
-        };
-        let marker = marker.map_err(unavailable)?;
-        Ok(format!("{} {} {}", self.location, marker.last_modified.timestamp(), marker.e_tag.unwrap_or_default()))
-    }
-
     /// The names of all objects, of which some may be left only as metadata replicas.
     pub async fn list(&self) -> Result<Vec<ObjectName>> {
         let (objects, metadata_replicas) = try_join(self.list_files(OBJECTS), self.list_vital()).await?;
@@ -554,8 +493,12 @@ impl Bucket {
     }
 }
 
-fn alias_name(local_fingerprint: &str) -> String {
-    format!("{:08x}", crc32fast::hash(local_fingerprint.as_bytes()))
+/// Makes a folder and its missing ancestors, so that they survive a loss of power.
+pub fn create_folder(folder: &std::path::Path) -> std::io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    std::fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
 }
 
 /// The folder that `location` names. Any other kind of URL names none, and nor does one that lacks a slash, as `s3:/backups`.

@@ -34,7 +34,7 @@ impl Folder {
         let this = Self { root: root.clone(), synced: Arc::default() };
         if this.numbers()?.is_empty() {
             // The root appears with folder 0 in it and is never empty again, so 0 too is made only once.
-            fs::create_dir_all(parent)?;
+            crate::create_folder(parent)?;
             let draft = TempDir::new_in(parent)?;
             fs::create_dir(draft.path().join("0"))?;
             sync(draft.path())?;

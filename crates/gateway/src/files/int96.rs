@@ -1,0 +1,67 @@
+//! Parquet's `INT96` timestamps, as Spark and Hive write them: the nanoseconds of a day, and its Julian number.
+//!
+//! The library gives them as nanoseconds, which wrap around outside the years 1678 to 2261, or else cuts those off. So they are read as bytes.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListArray, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, Field};
+use parquet::basic::Type as PhysicalType;
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+
+const BYTES: i32 = 12;
+const JULIAN_DAY_OF_1970: i128 = 2_440_588;
+const MICROS_PER_DAY: i128 = 86_400_000_000;
+
+/// The indices of a file's columns that have such timestamps.
+pub fn columns(schema: &SchemaDescriptor) -> Vec<usize> {
+    let leaves = (0..schema.num_columns()).filter(|&leaf| schema.column(leaf).physical_type() == PhysicalType::INT96);
+    leaves.map(|leaf| schema.get_column_root_idx(leaf)).collect()
+}
+
+/// The same footer, by which they are strings of bytes. Those are encoded alike.
+pub fn as_bytes(footer: ParquetMetaData) -> ParquetMetaData {
+    let file = footer.file_metadata();
+    let schema = Arc::new(SchemaDescriptor::new(retyped(&file.schema_descr().root_schema_ptr())));
+    let file =
+        FileMetaData::new(file.version(), file.num_rows(), file.created_by().map(Into::into), None, schema, None);
+    ParquetMetaData::new(file, footer.into_builder().take_row_groups())
+}
+
+fn retyped(field: &TypePtr) -> TypePtr {
+    let mut field = Type::clone(field);
+    match &mut field {
+        Type::GroupType { fields, .. } => *fields = fields.iter().map(retyped).collect(),
+        Type::PrimitiveType { physical_type: physical @ PhysicalType::INT96, type_length, .. } => {
+            (*physical, *type_length) = (PhysicalType::FIXED_LEN_BYTE_ARRAY, BYTES)
+        }
+        Type::PrimitiveType { .. } => {}
+    }
+    Arc::new(field)
+}
+
+/// The timestamps in a column of those bytes, or of lists of them, rounded to microseconds.
+pub fn timestamps(values: &ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::FixedSizeBinary(BYTES) => {
+            let micros = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(microseconds));
+            Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
+        }
+        DataType::List(_) => {
+            let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            let elements = timestamps(&elements);
+            let field = Field::new_list_field(elements.data_type().clone(), true);
+            Arc::new(ListArray::new(field.into(), offsets, elements, nulls))
+        }
+        _ => values.clone(),
+    }
+}
+
+fn microseconds(bytes: &[u8]) -> i64 {
+    let nanos = i64::from_le_bytes(*bytes.first_chunk().expect("twelve bytes"));
+    let day = i32::from_le_bytes(*bytes.last_chunk().expect("twelve bytes"));
+    let micros = (i128::from(day) - JULIAN_DAY_OF_1970) * MICROS_PER_DAY + (i128::from(nanos) + 500).div_euclid(1000);
+    // No timestamp is that late, so it is then refused.
+    micros.try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,69 @@
+"""A backup that is confirmed can be restored, and a replica of the store is not taken for the original."""
+
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness import Upstream, in_background, patiently, seamline, until
+from harness.bucket import Bucket
+from harness.cluster import BINARY
+from harness.relay import Relay
+
+
+def test_of_two_first_backups_to_one_place_only_one_is_confirmed(launch, tmp_path):
+    clusters = [launch(workers=1), launch(workers=1)]
+    for number, cluster in enumerate(clusters):
+        cluster.sql(f"CREATE TABLE t AS SELECT {number} AS owner, generate_series(1, 1000)")
+    for attempt in range(10):
+        to = tmp_path / f"backups{attempt}"
+        running = [in_background(seamline, "backup", "--dir", cluster.folder, "--to", to) for cluster in clusters]
+        [epoch] = re.findall(r"Backed up epoch (\d+)", "".join(it.result().stdout for it in running))
+        seamline("restore", "--from", to, "--epoch", epoch, "--store", tmp_path / f"store{attempt}", check=True)
+
+
+def test_a_backup_whose_destination_is_unmounted_for_a_while_can_be_restored(launch, tmp_path):
+    """A rename stands in for the unmounting, and a pause for a backup that takes long."""
+    cluster, point = launch(workers=2), tmp_path / "mount point"
+    cluster.sql(*(f"CREATE TABLE t{n} AS SELECT md5(n::text) FROM generate_series(1, 40000) n" for n in range(20)))
+    backup = subprocess.Popen([BINARY, "backup", "--dir", cluster.folder, "--to", point])
+    while not (point / "origin/store").exists():
+        assert backup.poll() is None
+    backup.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
+    point.rename(tmp_path / "disk"), point.mkdir()
+    backup.send_signal(signal.SIGCONT)
+    time.sleep(3)
+    point.rename(tmp_path / "beneath"), (tmp_path / "disk").rename(point)
+    assert backup.wait() == 0
+    seamline("restore", "--from", point, "--store", tmp_path / "store", check=True)
+
+
+def test_a_command_takes_a_certificate_for_any_host(launch, tmp_path):
+    subprocess.run([Path(__file__).parents[1] / "deploy/make-keys", tmp_path, "alpha"], check=True)
+    tls = [f"--tls-{name}={tmp_path}/alpha/{name}.pem" for name in ("cert", "key", "ca")]
+    seamline("backup", "--dir", launch(workers=1).folder, "--to", tmp_path / "backups", check=True)
+    seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store", *tls, check=True)
+    seamline("rebuild-log", "--store", tmp_path / "store", *tls, check=True)
+
+
+def test_only_an_endpoint_that_the_cluster_has_met_has_its_sinks(stack, launch):
+    """A replica that keeps the objects' times looks like the same bucket at another endpoint."""
+    upstream, bucket = stack.enter_context(Upstream()), stack.enter_context(Bucket())
+    gateway, replica = (stack.enter_context(Relay(bucket.port)) for _ in range(2))
+    cluster = launch(workers=2, **bucket.flags())
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", f"CREATE SINK s FROM t {upstream.source('received')}")
+    cluster.restart("worker-1", {"AWS_ENDPOINT": gateway.endpoint})
+
+    def run_at(relay, statement):
+        cluster.kill()
+        cluster.environment["AWS_ENDPOINT"] = relay.endpoint
+        cluster.start()
+        patiently(cluster.sql, statement)
+
+    run_at(gateway, "INSERT INTO t VALUES (1)")
+    until(lambda: upstream.sql("SELECT * FROM received"), "the sink has sent the row")
+    run_at(replica, "DELETE FROM t")
+    until(lambda: "ADOPT" in (patiently(cluster.value, "SELECT error FROM seamline.sinks") or ""), "the sink is down")
+    assert upstream.sql("SELECT * FROM received") == [(1,)]
