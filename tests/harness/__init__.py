@@ -1,7 +1,7 @@
 """What the tests stand on. It reaches Seamline only as a user can: by its command line and stock clients."""
 
 from .cluster import LAGGING_COMMITS, RESUME_S, Clock, Cluster, patiently, refused, seamline, seconds_until
-from .marks import known_issue
+from .marks import known_issue, shows_bug
 from .oracle import Oracle, outcome
 from .postgres import Postgres, Upstream
 from .producer import Delete, Stream, churn, recover
@@ -29,5 +29,6 @@ __all__ = [
     "refused",
     "seamline",
     "seconds_until",
+    "shows_bug",
     "until",
 ]
