@@ -1,5 +1,7 @@
 """`ALTER TABLE ... SET` and `RESET` of a source's options."""
 
+import socket
+
 import pytest
 
 from harness import Upstream, in_background, patiently, refused, until
@@ -140,3 +142,31 @@ def test_a_lookup_that_the_server_breaks_off_is_not_blamed_on_the_options(cluste
     with refused("08006", "terminating connection"):
         creation.result()
     assert cluster.sql(create, "SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("with_tls", [False, True])
+def test_a_connection_that_is_cut_at_any_step_is_not_blamed_on_the_options(launch, upstream, tmp_path, with_tls):
+    """The first six requests take a connection through TLS and its login, and without TLS to its first queries."""
+
+    def cut(connection, _data, is_request):
+        connection.requests = getattr(connection, "requests", 0) + is_request
+        if connection.requests > relay.passing:
+            connection.client.shutdown(socket.SHUT_RDWR)
+
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE own (id int)")
+    upstream.restart_with_tls(Keys(tmp_path) if with_tls else None)
+    with Relay(upstream.port) as relay:
+        relay.drops, url = cut, upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+        creations = [
+            f"CREATE TABLE t {upstream.source('t', url=url)}",
+            f"CREATE SINK s FROM own {upstream.source('s', url=url)}",
+        ]
+        for relay.passing in range(6):
+            for creation in creations:
+                with refused("08006"):
+                    cluster.sql(creation)
+    for creation in creations:
+        with refused("08006", "can't connect"):
+            cluster.sql(creation)
+        cluster.sql(creation.replace(url, upstream.url))

@@ -21,6 +21,7 @@ use super::settings::{Database, Tls};
 use super::tls;
 use super::wire::{self, Lsn, violation};
 use crate::job::DOWN;
+use crate::options::invalid;
 
 const READ_BYTES: usize = 256 << 10;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
@@ -31,6 +32,8 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
 const LOCK_NOT_AVAILABLE: &str = "55P03";
+/// The server answers, but not with the TLS or the kind of login that the options ask for.
+pub const MISMATCH: SqlState = SqlState::new("08004");
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 17] = [
@@ -101,7 +104,7 @@ impl Connection {
             if socket.read_u8().await.map_err(broken)? == b'S' {
                 return Ok(Self::over(tls::secure(socket, database).await?));
             } else if database.tls.iter().any(Tls::is_required) {
-                return Err(DOWN.error("the server doesn't offer TLS"));
+                return Err(MISMATCH.error("the server doesn't offer TLS"));
             }
         }
         Ok(Self::over(socket))
@@ -142,7 +145,7 @@ impl Connection {
                     self.writer.send(|out| frontend::sasl_response(scram.message(), out)).await?;
                 }
                 12 => scram.finish(data).map_err(broken)?,
-                _ => return Err(DOWN.error("the server wants something other than a password")),
+                _ => return Err(MISMATCH.error("the server wants something other than a password")),
             }
         }
     }
@@ -277,11 +280,23 @@ pub async fn within<T>(timeout: Duration, work: impl Future<Output = Result<T>>)
         .map_err(|_| DOWN.error(format!("the server hasn't answered in {timeout:?}")))?
 }
 
+/// Whether an error is of the connection or of the server's present state, and not of what was sent.
+pub fn is_transient(error: &Error) -> bool {
+    ["08", "40", "53", "55006", "55P03", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
+}
+
+/// The error for a client whose statement needed the server: `08006` if it may try again, and `22023` if it must change
+/// something. The server's own SQLSTATE would seem to be about the client's session here.
+pub fn for_client(error: Error) -> Error {
+    let may_pass = is_transient(&error) && ![MISMATCH, SqlState::PROTOCOL_VIOLATION].contains(&error.state);
+    if may_pass { DOWN.error(error.message) } else { invalid(error.message) }
+}
+
 /// From a server that is starting, this code would pass for the cluster's own.
 fn upstream(error: Error) -> Error {
     if error.state == SqlState::UNAVAILABLE { DOWN.error(error.message) } else { error }
 }
 
-fn broken(error: io::Error) -> Error {
+pub fn broken(error: io::Error) -> Error {
     DOWN.error(format!("the connection is broken: {error}"))
 }

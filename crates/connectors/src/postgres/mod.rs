@@ -47,12 +47,11 @@ use seamline_core::source::{Secret, Slot};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 pub use self::columns::needs_copy;
-use self::connection::{Connection, Purpose, within};
+use self::connection::{Connection, Purpose, for_client, within};
 use self::link::Link;
 pub use self::session::run;
 use self::settings::Database;
 use self::shape::Shape;
-use crate::job::DOWN;
 use crate::options::{Altered, Defined, Options, invalid};
 use crate::vault::{Vault, plain};
 
@@ -138,11 +137,9 @@ async fn link_and_shape(table: &Relation, catalog: &Catalog, vault: &Vault) -> R
 
 /// The table upstream that has this name, or else the one with the `former` OID. Fails unless this user can follow it.
 async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> {
-    let mut has_connected = false;
     let look = async {
         // For this purpose, so that it fails if the user may not replicate.
         let mut connection = Connection::open(database, Purpose::Replication).await?;
-        has_connected = true;
         standby::verdict(&mut connection).await?.map_err(|refusal| invalid(refusal.message))?;
         if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
             return Err(invalid("the database must run with wal_level = logical"));
@@ -154,9 +151,5 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         shape.check_followable().map_err(invalid)?;
         publication::check_usable(&mut connection, database, &shape).await.map(|()| shape)
     };
-    // Upstream's own SQLSTATE would seem to the client to be about its session here.
-    within(TIMEOUT, look).await.map_err(|error| {
-        let was_interrupted = error.state == SqlState::new("57P01") || has_connected && error.state == DOWN;
-        if was_interrupted { DOWN.error(error.message) } else { invalid(error.message) }
-    })
+    within(TIMEOUT, look).await.map_err(for_client)
 }

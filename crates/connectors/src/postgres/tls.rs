@@ -14,8 +14,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::connection::{MISMATCH, broken};
 use super::settings::{Database, Tls};
-use crate::job::DOWN;
 use crate::options::invalid;
 
 pub async fn secure(socket: TcpStream, database: &Database) -> Result<TlsStream<TcpStream>> {
@@ -30,7 +30,10 @@ pub async fn secure(socket: TcpStream, database: &Database) -> Result<TlsStream<
     let config = builder.dangerous().with_custom_certificate_verifier(Arc::new(all));
     let name = ServerName::try_from(database.host.clone()).map_err(invalid)?;
     let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
-    connector.connect(name, socket).await.map_err(|error| DOWN.error(format!("TLS: {error}")))
+    connector.connect(name, socket).await.map_err(|error| match error.kind() {
+        std::io::ErrorKind::InvalidData => MISMATCH.error(format!("TLS: {error}")),
+        _ => broken(error),
+    })
 }
 
 /// Checks a certificate's name, and its chain up to these authorities, or else to the system's.

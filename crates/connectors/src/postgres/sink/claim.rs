@@ -20,7 +20,7 @@ use super::layout::Layout;
 use super::statements::{self, POSITIONS};
 use crate::options::{Options, invalid};
 use crate::ownership::tag;
-use crate::postgres::connection::{Connection, Purpose, within};
+use crate::postgres::connection::{Connection, Purpose, for_client, within};
 use crate::postgres::path::{on_trusted_path, on_users_path};
 use crate::postgres::settings::Database;
 use crate::postgres::{CONNECTOR, TIMEOUT};
@@ -66,8 +66,7 @@ pub async fn define(
         Layout::read(&mut connection, &settings.table, sink, catalog).await?;
         connection.query(&statements::commit_claim(&settings)).await.map(|_| sealed)
     };
-    // The receiver's own SQLSTATE would seem to the client to be about its session here.
-    let settings = within(TIMEOUT, prepare).await.map_err(|error| invalid(error.message))?;
+    let settings = within(TIMEOUT, prepare).await.map_err(for_client)?;
     sink.sink.as_mut().expect("set above").settings = settings;
     Ok(())
 }

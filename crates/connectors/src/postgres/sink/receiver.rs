@@ -26,7 +26,7 @@ use super::statements::{self, CascadeCheck, POSITIONS, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
 use crate::postgres::TIMEOUT;
-use crate::postgres::connection::{Connection, Purpose, within};
+use crate::postgres::connection::{Connection, Purpose, is_transient, within};
 use crate::postgres::path::on_trusted_path;
 use crate::postgres::wire::violation;
 
@@ -65,7 +65,7 @@ pub struct Refusal {
 
 /// Whether the receiver has refused a statement for good: no lock, connection or server was at fault. A trigger may raise any code.
 fn is_verdict(error: &Error) -> bool {
-    !["08", "40", "53", "55006", "55P03", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
+    !is_transient(error)
 }
 
 /// Says why the sink is down.
