@@ -3,6 +3,7 @@
 //! One PostgreSQL URL gives the credentials for SQL and for Flight. As with psql, `PGPASSWORD` and `PGSSLROOTCERT`
 //! stand in for what it leaves out. TLS is used if and only if there is a root certificate, and is always verified.
 
+use std::future::poll_fn;
 use std::path::Path;
 use std::time::Duration;
 use std::{env, fmt};
@@ -19,8 +20,9 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::{AsyncMessage, Client, Config, NoTls, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::metadata::AsciiMetadataValue;
@@ -92,15 +94,26 @@ impl Target {
 
     /// A SQL session that can be cut off.
     pub async fn sql_with_connection(&self) -> Result<(Client, Connection), tokio_postgres::Error> {
+        self.sql_with_notices(|_| ()).await
+    }
+
+    /// The same, and `on_notice` gets the text of each notice, before the answer that follows it.
+    pub async fn sql_with_notices(
+        &self,
+        on_notice: impl Fn(&str) + Send + 'static,
+    ) -> Result<(Client, Connection), tokio_postgres::Error> {
         let mut config = Config::new();
         config.host(&self.sql.0).port(self.sql.1).user(&self.user).password(&self.password).dbname("seamline");
         config.connect_timeout(CONNECT_TIMEOUT);
         let (client, task) = match &self.tls {
             Some(tls) => {
                 let connecting = config.ssl_mode(SslMode::Require).connect(MakeRustlsConnect::new(tls.clone()));
-                connecting.await.map(|(client, connection)| (client, tokio::spawn(connection)))?
+                connecting.await.map(|(client, connection)| (client, tokio::spawn(drive(connection, on_notice))))?
             }
-            None => config.connect(NoTls).await.map(|(client, connection)| (client, tokio::spawn(connection)))?,
+            None => config
+                .connect(NoTls)
+                .await
+                .map(|(client, connection)| (client, tokio::spawn(drive(connection, on_notice))))?,
         };
         Ok((client, AbortOnDropHandle::new(task)))
     }
@@ -124,6 +137,19 @@ impl Target {
         let header = format!("Basic {}", BASE64_STANDARD.encode(format!("{}:{}", self.user, self.password)));
         Ok(FlightServiceClient::with_interceptor(channel, Basic(header.parse().expect("Base64 is ASCII"))))
     }
+}
+
+/// Does a connection's I/O until it ends.
+async fn drive(
+    mut connection: tokio_postgres::Connection<Socket, impl AsyncRead + AsyncWrite + Unpin>,
+    on_notice: impl Fn(&str),
+) -> Result<(), tokio_postgres::Error> {
+    while let Some(message) = poll_fn(|context| connection.poll_message(context)).await {
+        if let AsyncMessage::Notice(notice) = message? {
+            on_notice(notice.message());
+        }
+    }
+    Ok(())
 }
 
 /// Its SQL address, and never its password.

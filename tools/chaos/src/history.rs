@@ -345,6 +345,12 @@ pub enum Event {
         at: Time,
     },
     Read(Read),
+    /// A worker has told a statement that this view trails at its epoch, and is computed for it.
+    Computed {
+        view: ViewId,
+        worker: String,
+        at: Time,
+    },
     /// A look at a copy, after its making had ended in `made`. If it exists, its epoch and its rows are `found`.
     Copied {
         by: Copier,

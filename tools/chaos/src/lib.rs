@@ -20,6 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::check::Verdict;
 use crate::history::{Event, Recorder};
 use crate::load::{Load, Size, Sources, Worker};
 use crate::nemesis::{Cluster, ClusterOptions, Nemesis};
@@ -84,16 +85,16 @@ pub struct Options {
 
 /// Runs as the options say and prints the verdict. It succeeds only if every promise was tested and kept.
 pub fn chaos(options: Options) -> Result<ExitCode> {
-    let passed =
+    let verdict =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(run(options))?;
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(ExitCode::from(verdict as u8))
 }
 
-async fn run(options: Options) -> Result<bool> {
+async fn run(options: Options) -> Result<Verdict> {
     if let Some(file) = &options.check {
         let report = check::judge(&history::load(file)?);
         println!("{report}");
-        return Ok(report.passed());
+        return Ok(report.verdict());
     }
     let dir = match &options.dir {
         Some(dir) => std::path::absolute(dir)?,
@@ -113,13 +114,13 @@ async fn run(options: Options) -> Result<bool> {
     }
 
     let report = check::judge(&history::load(&dir.join(HISTORY))?);
-    if options.keep || !report.passed() {
+    if options.keep || report.verdict() != Verdict::Passed {
         println!("the history and the logs stay in {}", dir.display());
     } else {
         std::fs::remove_dir_all(&dir)?;
     }
     println!("{report}");
-    Ok(report.passed())
+    Ok(report.verdict())
 }
 
 async fn record(options: &Options, dir: &Path, seed: u64) -> Result<()> {

@@ -25,6 +25,7 @@ mod waits;
 use std::collections::BTreeMap;
 use std::fmt;
 
+pub use self::report::Verdict;
 use self::report::{Promise, Report};
 use crate::history::{Call, Event, Read, Statement, Time};
 use crate::model::{Relation, Row, Shape, ViewId};

@@ -60,6 +60,28 @@ promises! {
     ExpiresInTime: "a retention deletes no row early",
 }
 
+impl Promise {
+    /// The promises about time.
+    pub const TIMED: [Self; 6] = [
+        Self::ResumesPromptly,
+        Self::Fresh,
+        Self::NeverStalls,
+        Self::ProducersResume,
+        Self::CallsEnd,
+        Self::LeavesPromptly,
+    ];
+}
+
+/// How a run has ended, and its exit code.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Passed = 0,
+    /// A promise was not tested, or one that is not about time was broken.
+    Failed = 1,
+    /// Only promises about time were broken.
+    Late = 3,
+}
+
 #[derive(Default)]
 struct Tally {
     observations: usize,
@@ -101,8 +123,15 @@ impl Report {
         all.filter(|promise| !self.tallies.contains_key(promise) && !self.excused.contains(promise)).collect()
     }
 
-    pub fn passed(&self) -> bool {
-        self.broken().is_empty() && self.untested().is_empty()
+    pub fn verdict(&self) -> Verdict {
+        let broken = self.broken();
+        if !self.untested().is_empty() || !broken.iter().all(|promise| Promise::TIMED.contains(promise)) {
+            Verdict::Failed
+        } else if broken.is_empty() {
+            Verdict::Passed
+        } else {
+            Verdict::Late
+        }
     }
 }
 
@@ -113,15 +142,23 @@ impl fmt::Display for Report {
         for (number, (promise, text)) in (1..).zip(PROMISES) {
             write!(f, "{number:>2}  {text:<56} ")?;
             match self.tallies.get(promise) {
-                Some(tally) => {
-                    writeln!(f, "{:>12} {:>10}", tally.observations, tally.violations)?;
-                    tally.evidence.iter().try_for_each(|evidence| writeln!(f, "      ! {evidence}"))?;
-                }
+                Some(tally) => writeln!(f, "{:>12} {:>10}", tally.observations, tally.violations)?,
                 None if self.excused.contains(promise) => writeln!(f, "not judged in a run of this kind")?,
                 None => writeln!(f, "{:>12}", "UNTESTED")?,
             }
         }
+        // Why a run has failed comes last, as the end of a log may be all that is kept.
+        writeln!(f)?;
+        let untested = self.untested();
+        for (number, (promise, text)) in (1..).zip(PROMISES) {
+            for evidence in self.tallies.get(promise).iter().flat_map(|tally| &tally.evidence) {
+                writeln!(f, "! {number} ({text}): {evidence}")?;
+            }
+            if untested.contains(promise) {
+                writeln!(f, "! {number} ({text}): nothing has tested it")?;
+            }
+        }
         let violations: usize = self.tallies.values().map(|tally| tally.violations).sum();
-        write!(f, "\nuntested={} faults={} violations={violations}", self.untested().len(), self.faults)
+        write!(f, "untested={} faults={} violations={violations}", untested.len(), self.faults)
     }
 }

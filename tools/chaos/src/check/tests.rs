@@ -1,7 +1,7 @@
 //! The checker must be able to fail: each test plants a violation in a small, sound history.
 
 use super::Promise::{self, *};
-use super::judge;
+use super::{Verdict, judge};
 use crate::feeds::{Fed, Part, System};
 use crate::history::{
     Call, Change, Copier, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, SurgeRead,
@@ -189,7 +189,7 @@ fn subscribed(rows: Rows, outcome: Outcome) -> Event {
 fn assert_breaks(planted: impl IntoIterator<Item = Event>, promises: &[Promise]) {
     let report = judge(&sound().into_iter().chain(planted).collect::<Vec<_>>());
     assert_eq!(report.broken(), promises, "{report}");
-    assert_eq!(report.passed(), promises.is_empty());
+    assert_eq!(report.verdict() == Verdict::Passed, promises.is_empty());
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn an_untested_promise_fails_the_run() {
     let mut history = sound();
     history.retain(|event| !matches!(event, Event::Calm { .. }));
     let report = judge(&history);
-    assert_eq!((report.untested(), report.passed()), (vec![Fresh], false));
+    assert_eq!((report.untested(), report.verdict()), (vec![Fresh], Verdict::Failed));
 }
 
 #[test]
@@ -377,6 +377,66 @@ fn a_subscriber_that_is_told_too_much_too_little_or_out_of_turn() {
         assert_breaks([subscribed(rows(&[told]), Outcome::Ok)], &[SubscribersExact]);
     }
     assert_breaks([subscribed(Rows::default(), error("72000"))], &[DocumentedErrors]);
+}
+
+/// The event 6 is deleted at epoch 30, of which the view's subscriber hears only at `heard`.
+fn deletion_heard_at(heard: i64) -> Vec<Event> {
+    let (kept, deleted) = ([3, 0, 2, 1, 1, 30], [6, 0, 2, 1, 1, 40]);
+    let read = [
+        (Relation::Offsets, rows(&[[0, 3]])),
+        (Relation::Events, rows(&[kept])),
+        (Relation::View(VIEW), rows(&[[1, 3, 30]])),
+        (LOOKUP, Rows::default()),
+        (Relation::Replaced, rows(&[[1, 3, 30, 0]])),
+    ];
+    let events = [([10, 1], kept), ([10, 1], deleted), ([30, -1], deleted), ([40, 0], [0; 6])];
+    let events = events.iter().map(|(head, row)| head.iter().chain(row).copied().map(Some).collect()).collect();
+    let of_table = |relation, rows| Event::Subscribed { relation, rows, call: call(52, Outcome::Ok) };
+    vec![
+        batch(50, 3, rows(&[[6]])),
+        read_but(51, 30, &read),
+        subscribed(rows(&[[heard, -1, 2, 6, 70], [heard, 1, 1, 3, 30], [heard, 0, 0, 0, 0]]), Outcome::Ok),
+        of_table(Relation::Events, events),
+        of_table(Relation::Accounts, rows(&[[10, 0], [40, 0]])),
+    ]
+}
+
+fn computed(view: ViewId, at: u64) -> Event {
+    Event::Computed { view, worker: "w".into(), at: second(at) }
+}
+
+#[test]
+fn a_subscriber_may_be_behind_a_read_only_while_its_view_trails_and_it_gets_no_progress() {
+    let late_with = |events: Vec<Event>| events.into_iter().chain(deletion_heard_at(40));
+    assert_breaks(deletion_heard_at(30), &[]);
+    assert_breaks(late_with(vec![computed(VIEW, 51)]), &[]);
+    assert_breaks(late_with(vec![]), &[SubscribersExact]);
+    assert_breaks(late_with(vec![computed(VIEW, 50), computed(REFUSED_VIEW, 51)]), &[SubscribersExact]);
+    let progress = subscribed(rows(&[[30, 0, 0, 0, 0]]), Outcome::Ok);
+    assert_breaks(late_with(vec![computed(VIEW, 51), progress]), &[SubscribersExact]);
+}
+
+#[test]
+fn a_copy_of_a_view_that_trails_must_equal_its_recomputation() {
+    let copy_of = |row| {
+        let (relation, found) = (Relation::View(VIEW), Some((30, rows(&[row]))));
+        let copy = Event::Copied { by: Copier::Backup, relation, made: Outcome::Ok, found };
+        deletion_heard_at(40).into_iter().chain([computed(VIEW, 51), copy])
+    };
+    assert_breaks(copy_of([1, 3, 30]), &[]);
+    assert_breaks(copy_of([1, 3, 31]), &[BackupsExact]);
+}
+
+#[test]
+fn late_and_wrong_get_different_verdicts_and_the_last_lines_say_why() {
+    let judged = |planted: Vec<Event>| judge(&Vec::from_iter(sound().into_iter().chain(planted)));
+    let late = || vec![batch(30, 3, Rows::default()), read_but(35, 30, &[(Relation::Offsets, rows(&[[0, 3]]))])];
+    assert_eq!(judged(late()).verdict(), Verdict::Late);
+    let report = judged(late().into_iter().chain([pairs(22, 20, 5)]).collect());
+    assert_eq!(report.verdict(), Verdict::Failed);
+    let text = report.to_string();
+    let numbers = Vec::from_iter(text.lines().rev().skip(1).take(2).map(|line| &line[..4]));
+    assert_eq!(numbers, ["! 31", "! 21"], "{text}");
 }
 
 #[test]
@@ -586,7 +646,7 @@ fn a_call_that_hangs() {
     let mut untimed = sound();
     untimed[0] = Event::Start { seed: 0, own_faults: true, is_timed: false };
     untimed.push(hung());
-    assert!(judge(&untimed).passed());
+    assert_eq!(judge(&untimed).verdict(), Verdict::Passed);
 }
 
 #[test]

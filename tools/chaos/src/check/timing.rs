@@ -18,7 +18,7 @@ pub fn check(index: &Index, report: &mut Report) {
         match event {
             Event::Start { own_faults, is_timed, .. } if !(*own_faults && *is_timed) => {
                 use Promise::*;
-                report.excused.extend([ResumesPromptly, Fresh, NeverStalls, ProducersResume, CallsEnd, LeavesPromptly]);
+                report.excused.extend(Promise::TIMED);
                 report.excused.extend([WithinMemory, BackupsExact].iter().filter(|_| !own_faults));
             }
             Event::Held { node, bytes, budget, at } => {

@@ -2,6 +2,7 @@
 //!
 //! A failure to connect sends nothing, and so is not recorded.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::SinkExt;
@@ -18,7 +19,7 @@ use crate::model::{DIGITS, SLOTS, ViewId, note_rows};
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Session<'a> {
-    pub history: &'a Recorder,
+    pub history: &'a Arc<Recorder>,
     worker: Worker,
     connection: Option<(Client, Connection)>,
 }
@@ -31,7 +32,13 @@ impl<'a> Session<'a> {
     /// Whether there is a connection now.
     pub async fn connect(&mut self) -> bool {
         if self.connection.as_ref().is_none_or(|(client, _)| client.is_closed()) {
-            let attempt = timeout(Duration::from_secs(2), self.worker.target.sql_with_connection()).await;
+            let (history, worker) = (self.history.clone(), self.worker.name.clone());
+            let note = move |notice: &str| {
+                if let Some(view) = computed_view(notice) {
+                    history.record(Event::Computed { view, worker: worker.clone(), at: history.now() });
+                }
+            };
+            let attempt = timeout(Duration::from_secs(2), self.worker.target.sql_with_notices(note)).await;
             self.connection = attempt.ok().and_then(Result::ok);
         }
         self.connection.is_some()
@@ -261,4 +268,10 @@ fn note_text(note: i64, between_cells: &str, between_rows: &str) -> String {
     let line =
         |row: Vec<_>| row.into_iter().flatten().map(|n: i64| n.to_string()).collect::<Vec<_>>().join(between_cells);
     note_rows(note).into_iter().map(line).collect::<Vec<_>>().join(between_rows)
+}
+
+/// The view of which a notice says that it trails, and that the statement computes its query.
+fn computed_view(notice: &str) -> Option<ViewId> {
+    let (number, rest) = notice.strip_prefix("materialized view \"v")?.split_once("\" trails")?;
+    number.parse().ok().filter(|_| rest.contains("computing its query")).map(ViewId)
 }
