@@ -53,7 +53,7 @@ def test_a_run_fails_at_over_five_seconds_unless_told_otherwise(cluster, limit):
     cluster.set_rate("DEFAULT", "speeding")
     run = running.result()
     assert last_line(run.stdout)["exact"] == "true" and float(last_line(run.stdout)["staleness_max_s"]) > 5
-    assert (run.returncode == 0) if limit else (run.returncode != 0 and "--max-staleness of 5s" in run.stderr), run.stderr
+    assert (run.returncode == 0) if limit else (run.returncode == 3 and "--max-staleness of 5s" in run.stderr), run.stderr
 
 
 def test_an_interrupted_run_reports_the_staleness_so_far(cluster):

@@ -143,7 +143,7 @@ pub struct Options {
     // seconds. Turn it on only as a control. See journal/governor.md.
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
-    /// Exit with a failure if staleness was ever above this [default: 5, but unlimited in the scenarios that hold commits,
+    /// Exit with code 3 if staleness was ever above this [default: 5, but unlimited in the scenarios that hold commits,
     /// flood the cluster, or kill or silence nodes]
     #[arg(long, value_name = "SECONDS|unlimited", value_parser = limit)]
     max_staleness: Option<Duration>,
@@ -173,6 +173,15 @@ fn limit(text: &str) -> Result<Duration, &'static str> {
         .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
         .ok_or("give seconds, such as 5 or 1.5s, or unlimited")
 }
+
+impl Options {
+    fn staleness_limit(&self) -> Duration {
+        self.max_staleness.unwrap_or(self.scenario.max_staleness())
+    }
+}
+
+/// The exit code of a run that was exact, but late.
+const LATE: u8 = 3;
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
 pub fn bench(options: Options) -> Result<ExitCode> {
@@ -246,16 +255,28 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     runtime.shutdown_background();
     let Some(report) = report? else { return Ok(ExitCode::SUCCESS) };
     println!("\n{report}");
+    judge(report, &options)
+}
+
+/// Lateness is judged last, so that its exit code says that nothing else is wrong.
+fn judge(report: Report, options: &Options) -> Result<ExitCode> {
+    ensure!(report.is_exact(), "some views have wrong rows");
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
-    ensure!(report.trailed.is_empty(), "these ordinary views trailed: {}", report.trailed.join(", "));
     ensure!(options.scenario != Scenario::WholeDay || report.refused == 0, "{} views have failed", report.refused);
-    let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(options.scenario.max_staleness()));
-    ensure!(most <= limit, "staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}");
     if options.check_progress {
         report.progress.check()?;
     }
-    Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let mut delays = report.delays;
+    if !report.trailed.is_empty() {
+        delays.push(format!("these ordinary views trailed: {}", report.trailed.join(", ")));
+    }
+    let (most, limit) = (report.staleness.max, options.staleness_limit());
+    if most > limit {
+        delays.push(format!("staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}"));
+    }
+    delays.iter().for_each(|delay| eprintln!("late: {delay}"));
+    Ok(if delays.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(LATE) })
 }
 
 /// The file of `--keep`, if that is given.
@@ -345,11 +366,11 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
             tokio::time::sleep(WARM_UP).await;
             let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
             // A change that a backfill held up goes on ageing after it.
-            run.catch_up().await.map(|()| built)
+            run.catch_up_within(options.staleness_limit()).await.map(|()| built)
         };
         let built = play.await?;
-        // The checks needn't bear a scenario's load.
-        run.load.set_rate(options.rate);
+        // The checks needn't bear a scenario's load, nor any in a run that is late already.
+        run.load.set_rate(if run.delays.lock().is_empty() { options.rate } else { 0 });
         let ended = Instant::now();
         if !built.is_empty() {
             print_scan_rate(run, &built).await?;
@@ -374,6 +395,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
             staleness,
             staleness_in_checks,
             trailed,
+            delays: run.delays.lock().clone(),
             refused,
             progress,
             storage,

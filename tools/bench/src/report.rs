@@ -19,6 +19,8 @@ pub(crate) struct Report {
     pub(crate) staleness_in_checks: Ages,
     /// The ordinary views that trailed at any time.
     pub(crate) trailed: Vec<String>,
+    /// The limits on time that the scenario has missed.
+    pub(crate) delays: Vec<String>,
     /// How many new views were refused, or read one that was.
     pub(crate) refused: usize,
     /// How well the backfills' progress was told.

@@ -41,6 +41,8 @@ pub struct Run {
     pub(crate) standing: Vec<View>,
     /// The names of the new views that were refused with `53000`, or that read one that was.
     pub(crate) refused: Mutex<BTreeSet<String>>,
+    /// The limits on time that were missed.
+    pub(crate) delays: Mutex<Vec<String>>,
     /// What a change has cost, if the scenario measures that.
     pub(crate) upkeep: Mutex<Option<Upkeep>>,
     /// It recomputes one view at a time, which bounds the memory of checks.
@@ -134,8 +136,9 @@ impl Run {
             load.resume(kept, &load.offsets(&offsets)?)?;
         }
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(load));
-        let (progress, refused, upkeep, oracle) = Default::default();
-        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused, upkeep, oracle });
+        let (progress, refused, delays, upkeep, oracle) = Default::default();
+        let run =
+            Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused, delays, upkeep, oracle });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();
@@ -257,6 +260,22 @@ impl Run {
     /// Waits until they show all changes that are due by now.
     pub async fn catch_up(&self) -> Result<()> {
         self.staleness.catch_up().await
+    }
+
+    /// The same, but a cluster that doesn't catch up under the load is only late if it does so without.
+    pub(crate) async fn catch_up_within(&self, limit: Duration) -> Result<()> {
+        let began = Instant::now();
+        if let Ok(Ok(())) = tokio::time::timeout(limit, self.catch_up()).await {
+            return Ok(());
+        }
+        self.judge_time(false, format!("the load was stopped, as views hadn't caught up in {:.0?}", began.elapsed()));
+        self.load.set_rate(0);
+        self.catch_up().await
+    }
+
+    /// Notes a missed limit for the verdict. The run goes on, so that its views are still checked.
+    pub(crate) fn judge_time(&self, is_in_time: bool, otherwise: String) {
+        self.delays.lock().extend((!is_in_time).then_some(otherwise));
     }
 }
 

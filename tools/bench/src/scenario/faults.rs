@@ -79,7 +79,9 @@ pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize
 
         if counted == times {
             summarise(&costs);
-            costs.iter().try_for_each(Cost::check)?;
+            if let Err(error) = costs.iter().try_for_each(Cost::check) {
+                run.judge_time(false, error.to_string());
+            }
             return Ok(built);
         }
         run.check_and_drop(views).await?;

@@ -48,7 +48,10 @@ pub(super) async fn brake(run: &Run, view: &View, rate: u64) -> Result<()> {
         [0, 1, 2, 3].map(|at| seconds(all.iter().map(|delays| delays[at]).max().unwrap_or_default()));
     println!("pause_max_s={paused} pause_answer_max_s={pause} drop_max_s={dropped} drop_answer_max_s={drop}");
     let slowest = all.iter().flatten().copied().max().unwrap_or_default();
-    ensure!(slowest <= STOPS_WITHIN, "a pause or a drop took {slowest:.2?} to stop its scan, or to be answered");
+    run.judge_time(
+        slowest <= STOPS_WITHIN,
+        format!("a pause or a drop took {slowest:.2?} to stop its scan, or to be answered"),
+    );
     run.load.set_rate(rate);
     run.catch_up().await
 }

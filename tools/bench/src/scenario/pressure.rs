@@ -56,7 +56,10 @@ pub(super) async fn overload(run: &Run, capacity: f64, rate: u64) -> Result<()> 
         let staleness = run.staleness_during(since..Instant::now()).max;
         if staleness > PROMISE {
             last_late = Instant::now();
-            ensure!(last_late - eased <= RECOVERED_WITHIN, "{RECOVERED_WITHIN:?} later, staleness is {staleness:.1?}");
+            if last_late - eased > RECOVERED_WITHIN {
+                run.judge_time(false, format!("{RECOVERED_WITHIN:?} after the overload, staleness is {staleness:.1?}"));
+                return Ok(());
+            }
         }
     }
     let most = run.staleness_during(eased..last_late).max;

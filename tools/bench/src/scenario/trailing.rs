@@ -92,7 +92,7 @@ pub(super) async fn hot_dimension(run: &Run) -> Result<()> {
         sleep(POLL).await;
     }
     let (took, staleness) = (began.elapsed(), run.staleness_during(began..Instant::now()).max);
-    ensure!(staleness <= PROMISE, "the update made the other views {staleness:.2?} stale");
+    run.judge_time(staleness <= PROMISE, format!("the update made the other views {staleness:.2?} stale"));
     let counts = "SELECT count(*), count(*) FILTER (WHERE label = 'new'), \
                   (SELECT count(*) FROM tracking WHERE speed_kph < 63) FROM banded";
     let counts = run.cluster.query(counts).await?;
@@ -132,7 +132,7 @@ pub(super) async fn watch_and_drop(run: &Run, name: &str, began: Instant, span: 
     run.cluster.query(&format!("DROP MATERIALIZED VIEW {name}")).await?;
     let (took, staleness) = (sent.elapsed(), run.staleness_during(began..Instant::now()).max);
     println!("{name} ({state}) is dropped in {took:.2?}; other views were {staleness:.2?} stale at most");
-    ensure!(staleness <= PROMISE, "{name} made the other views {staleness:.2?} stale");
-    ensure!(took <= DROP_WITHIN, "dropping {name} took over {DROP_WITHIN:?}");
+    run.judge_time(staleness <= PROMISE, format!("{name} made the other views {staleness:.2?} stale"));
+    run.judge_time(took <= DROP_WITHIN, format!("dropping {name} took over {DROP_WITHIN:?}"));
     Ok(())
 }
