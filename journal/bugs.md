@@ -712,4 +712,4 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 
 - Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
 
-The other open bugs are in the [README](../docs/known-issues.md), and in [docs/limits.md](../docs/limits.md#seen-and-without-a-test).
+The other open bugs are in [the known issues](../docs/known-issues.md).

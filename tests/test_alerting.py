@@ -1,12 +1,16 @@
 """The documented alert and the console's headline show each kind of staleness that a client can see."""
 
+import signal
+import time
+
 import pyarrow as pa
 from playwright.sync_api import expect
 
-from harness import until
+from harness import Upstream, in_background, known_issue, patiently, shows_bug, until
+from harness.bucket import etcd
 from harness.loads import QUADRATIC, USUAL, hashed, stream_steadily
 from harness.staleness import PROMISE_S
-from test_watching import metrics, page
+from test_watching import fetch, metrics, page
 
 __all__ = ["page"]
 
@@ -42,3 +46,34 @@ def test_changes_that_wait_in_a_producer_set_off_the_alert(launch, page):
     expect(page.locator("#health")).to_contain_text("Writers have been held back for")
     cluster.sql("DROP TABLE t CASCADE")
     until(lambda: gauge(cluster, "staleness") < PROMISE_S, "the alert ends")
+
+
+@known_issue("/metrics answers 503 while etcd is down, so the documented alert has no series")
+def test_the_alert_fires_while_the_log_is_down(stack, launch):
+    log = stack.enter_context(etcd())
+    cluster = launch(workers=1, meta=f"etcd://127.0.0.1:{log.port}/cluster")
+    cluster.sql("CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    log.kill()
+    in_background(cluster.sql, "INSERT INTO t VALUES (1)")
+    time.sleep(16)
+    series = metrics(cluster.workers[0]) if fetch(f"{cluster.workers[0].http}/metrics")[0] == 200 else {}
+    is_stale = series.get(("seamline_staleness_seconds",), 0) > PROMISE_S
+    with shows_bug():
+        assert is_stale or series.get(("seamline_leader_reachable",)) == 0
+
+
+@known_issue("lag_seconds starts from zero at each recovery")
+def test_a_followed_tables_lag_outlasts_a_change_of_leader(stack, launch):
+    upstream = stack.enter_context(Upstream())
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    cluster, lag = launch(workers=1, coordinators=2), "SELECT lag_seconds FROM seamline.sources"
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    upstream.crash()
+    crashed = time.monotonic()
+    until(lambda: (cluster.value(lag) or 0) > 6, "the lag grows")
+    cluster.stop(cluster.leader(), signal.SIGTERM)
+    patiently(cluster.pass_commits, 3)
+    time.sleep(3)
+    age_s, lag_s = time.monotonic() - crashed, patiently(cluster.value, lag)
+    with shows_bug():
+        assert lag_s is None or lag_s > age_s - 2

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import Upstream, known_issue, patiently, refused, until
+from harness import Upstream, known_issue, patiently, refused, shows_bug, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import agree
@@ -174,7 +174,11 @@ def test_a_bucket_without_conditional_puts_can_be_backed_up(stack, launch, tmp_p
     bucket.drops = refuse_conditions
     cluster = launch(workers=1, **bucket.flags())
     cluster.sql("CREATE TABLE t (n int)")
-    seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups", env=cluster.environment)
+    argv = [BINARY, "backup", "--dir", cluster.folder, "--to", tmp_path / "backups"]
+    backup = subprocess.run(argv, capture_output=True, text=True, timeout=120, env=cluster.environment)
+    with shows_bug():
+        assert "Not Implemented" not in backup.stderr
+    assert backup.returncode == 0, backup.stderr
 
 
 @pytest.mark.parametrize("url", ["gs://backups/prod", "S3://backups/prod", "s3:/backups/prod"])

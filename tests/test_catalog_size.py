@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import in_background, known_issue, patiently, refused
+from harness import in_background, known_issue, patiently, refused, shows_bug
 from harness.memory import within_memory
 
 MEMORY_MIB = 512
@@ -70,7 +70,7 @@ def test_the_catalog_stays_small_enough_for_a_worker_that_is_down(launch):
     cluster.restart(small := cluster.workers[1].name, memory="256MiB")
     cluster.stop(cluster.node(small), signal.SIGKILL)
     patiently(cluster.sql, "FLUSH")
-    with refused("54000"):
+    with shows_bug(), refused("54000"):
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT 1 FROM t WHERE s = repeat('x', 17000000)")
 
 

@@ -2,12 +2,13 @@
 journal/shadows.md has the design."""
 
 import hashlib
+import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import in_background, known_issue
+from harness import in_background, known_issue, shows_bug
 from harness.loads import USUAL, fill, hashed, run_or_be_refused, stream_steadily
 from harness.memory import within_memory
 from harness.staleness import PROMISE_S, Pulse, answers_within
@@ -28,10 +29,16 @@ def test_a_broadcast_join_whose_table_has_grown_tenfold_keeps_up_with_one_change
     cluster.sql("SET broadcast_joins = never", f"CREATE MATERIALIZED VIEW control AS {query}")
     fill(cluster, "visits", "id, id::text", range(1_200_000, 12_000_000), step=600_000)
     member = [hashlib.md5(b"1").hexdigest()]
-    stream_steadily(cluster, "members", lambda offset: pa.record_batch({"hash": member, "points": pa.array([offset], pa.int32())}), 1)
+    stopped = threading.Event()
+    stream_steadily(cluster, "members", lambda at: pa.record_batch({"hash": member, "points": pa.array([at], pa.int32())}), 1, stopped)
     time.sleep(5)
     assert answers_within(PROMISE_S, cluster, "SELECT max(points) FROM control"), "even the control is stale"
-    assert answers_within(PROMISE_S, cluster, "SELECT max(points) FROM planned")
+    keeps_up = answers_within(PROMISE_S, cluster, "SELECT max(points) FROM planned")
+    stopped.set()
+    both = "SELECT count(*), count(*) FILTER (WHERE p.points = c.points) AS same FROM planned p FULL JOIN control c USING (id)"
+    assert cluster.sql(both) == [(1000, 1000)]
+    with shows_bug():
+        assert keeps_up
 
 
 @pytest.mark.timed
@@ -121,7 +128,8 @@ def test_catching_up_on_under_half_of_one_large_key_stays_within_memory(launch, 
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
     with within_memory(cluster.workers[0], 128):
         cluster.sql("INSERT INTO base SELECT id, 8, '' FROM generate_series(0, 199999) AS ids (id)")
-        rows = cluster.sql("SET statement_timeout = '150s'", "SELECT count(*), sum(id) FROM v")
+        with shows_bug("57014"):
+            rows = cluster.sql("SET statement_timeout = '150s'", "SELECT count(*), sum(id) FROM v")
     assert rows == cluster.sql(f"SELECT count(*), sum(id) FROM ({query}) q")
 
 

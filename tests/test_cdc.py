@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, refused, seamline, until
+from harness import Upstream, in_background, known_issue, patiently, refused, seamline, shows_bug, until
 from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
@@ -513,7 +513,8 @@ def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluste
 @known_issue("Functions of bytes are refused in SQL_ASCII, although its text has the same bytes here.")
 def test_text_in_sql_ascii_has_the_same_bytes_here(cluster, upstream):
     follow_in_encoding(cluster, upstream, "SQL_ASCII", "('éb')")
-    agree(cluster, upstream, "SELECT md5(k) AS a, octet_length(k) AS b, encode(k::bytea, 'hex') AS c FROM t")
+    with shows_bug("0A000"):
+        agree(cluster, upstream, "SELECT md5(k) AS a, octet_length(k) AS b, encode(k::bytea, 'hex') AS c FROM t")
 
 
 def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, upstream):

@@ -36,7 +36,9 @@ def follow(cluster, upstream, table):
 @pytest.mark.parametrize("scope", SCOPES)
 def test_tables_are_followed_and_the_publication_is_left_alone(cluster, upstream, scope):
     administer(upstream, f"CREATE PUBLICATION {QUOTED} FOR {scope}")
-    listing = "SELECT p.xmin, r.oid FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid ORDER BY 2"
+    # The test itself adds the partition `high`.
+    listing = """SELECT p.xmin, tablename, r.oid FROM pg_publication p JOIN pg_publication_tables USING (pubname)
+        LEFT JOIN pg_publication_rel r ON prpubid = p.oid WHERE tablename <> 'high' ORDER BY 2, 3"""
     before = upstream.sql(listing)
     for table in "t", "parted":
         follow(cluster, upstream, table)

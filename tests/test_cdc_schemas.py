@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, suppress
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, Upstream, in_background, patiently, refused, until
+from harness import PATIENCE_S, Upstream, in_background, known_issue, outcome, patiently, refused, shows_bug, until
 from harness.following import agree, await_error, catch_up
 from harness.relay import Bandwidth, Relay
 from test_subscribe import Subscriber
@@ -1081,3 +1081,20 @@ def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
     assert "has no key" in await_error(cluster, "t", "stopped")
     until(lambda: not upstream.sql("TABLE pg_publication_tables"), "it is no longer published")
     upstream.sql("UPDATE t SET n = 1")
+
+
+@known_issue("an unlogged load that hides as a truncation is believed while another truncation is open")
+def test_a_table_lacks_no_unlogged_rows_while_a_later_truncation_is_open(cluster, upstream):
+    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
+    upstream.sql(WITH_LOW, "ALTER TABLE low SET TABLESPACE cold", "CREATE TABLE other (id int PRIMARY KEY)")
+    follow(cluster, upstream, "t", "other")
+    cluster.kill()
+    move = "ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"
+    upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {move}", "DROP TABLESPACE cold")
+    with upstream.connect() as migration:
+        migration.execute("BEGIN; TRUNCATE t")
+        cluster.start()
+        upstream.sql("INSERT INTO other VALUES (1)")
+        agree(cluster, upstream, "SELECT * FROM other")
+        with cluster.connect() as connection, shows_bug():
+            assert (read := outcome(connection, "SELECT id FROM t")).sqlstate == "55000" or read.rows == [(b"1",)]

@@ -1,12 +1,13 @@
 """Corners of PostgreSQL's statements and protocol in which another reading would silently give other rows."""
 
 import asyncio
+import contextlib
 
 import asyncpg
 import psycopg
 import pytest
 
-from harness import outcome, refused
+from harness import known_issue, outcome, refused, shows_bug
 
 
 @pytest.fixture
@@ -161,3 +162,38 @@ def test_the_select_list_fails_on_a_row_that_only_its_own_limit_discards(oracle)
             ours.execute(f"CREATE MATERIALIZED VIEW v{view} AS {query}")
             for connection, read in (oracle.postgres, query), (ours, query), (ours, f"SELECT * FROM v{view}"):
                 assert outcome(connection, read).sqlstate == sqlstate, read
+
+
+@known_issue("valid SQL gets an error that is not 0A000")
+@pytest.mark.parametrize(
+    "statement, sqlstate",
+    [
+        ("SELECT lead(100 / n, 600, 0) OVER (ORDER BY n) FROM t", "22012"),
+        (
+            "SELECT count(*) OVER (ORDER BY n + 1e308::float8 RANGE BETWEEN 0 PRECEDING AND 1e308 FOLLOWING) FROM t",
+            "22003",
+        ),
+        ("INSERT INTO t VALUES (0), (0) ON CONFLICT (n) DO UPDATE SET n = 1 WHERE false", "21000"),
+        ("SELECT EXISTS (SELECT)", "42601"),
+        ("SELECT (VALUES (1))", "42883"),
+        ("CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY (START WITH 5 INCREMENT BY 2))", "42601"),
+        ("CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS a, 2 AS a", "42701"),
+        ("DROP TABLE IF EXISTS nowhere.t", "3F000"),
+        ("ALTER TABLE t SET SCHEMA public", "42P07"),
+    ],
+)
+def test_what_postgresql_takes_runs_or_is_refused_as_not_built(cluster, oracle, statement, sqlstate):
+    oracle.run("CREATE TABLE t (n int PRIMARY KEY)", "INSERT INTO t VALUES (0), (1)")
+    with oracle.postgres.transaction(force_rollback=True):
+        oracle.postgres.execute(statement)
+    with shows_bug(sqlstate), contextlib.suppress(psycopg.errors.FeatureNotSupported):
+        cluster.sql(statement)
+
+
+@known_issue("SET TRANSACTION READ ONLY outlasts its savepoint")
+def test_read_only_ends_with_its_savepoint(cluster, oracle):
+    oracle.run("CREATE TABLE t (n int)")
+    block = "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; INSERT INTO t VALUES (1); COMMIT"
+    oracle.postgres.execute(block)
+    with shows_bug("25006"):
+        cluster.sql(*block.split(";"))

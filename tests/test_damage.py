@@ -16,7 +16,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, Cluster, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
+from harness import PATIENCE_S, Cluster, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover, shows_bug
 from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
@@ -188,7 +188,8 @@ def test_a_subscriber_resumes_after_the_view_beneath_its_own_was_built_anew(clus
         insert_secrets(cluster, 3000)
     patiently(cluster.sql, "FLUSH")
     cluster.await_ready("firsts", "counted")
-    assert subscriber.catch_up(cluster) == {(3,): 1}
+    with shows_bug("72000"):
+        assert subscriber.catch_up(cluster) == {(3,): 1}
 
 
 def test_the_readers_of_a_damaged_index_are_built_anew(cluster):
@@ -296,7 +297,8 @@ def test_an_object_whose_reads_hang_halfway_stops_only_what_needs_it(stack, laun
     bucket.drops = pass_only_first_bytes
     in_background(cluster.sql, "INSERT INTO secrets VALUES (7, '')")
     assert has_hung.wait(PATIENCE_S)
-    assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+    with shows_bug():
+        assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
 
 
 def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_is_put_back(launch):
@@ -608,7 +610,8 @@ def test_the_loss_of_both_copies_of_a_manifest_stops_only_what_it_lists(launch):
     shutil.rmtree(worker.dir)
     worker.pid = cluster.spawn_node(worker.argv, worker.name).pid
     cluster.nodes.append(worker)
-    assert_goes_through(10, cluster, "DROP TABLE IF EXISTS harmed")
+    with shows_bug():
+        assert_goes_through(10, cluster, "DROP TABLE IF EXISTS harmed")
 
 
 def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
@@ -681,7 +684,8 @@ def test_a_disk_that_is_full_for_a_moment_fails_no_backfill(small_disk):
         until(has_failed_after_a_while, "the backfill has met the full disk")
         patiently(cluster.pass_commits, 20)
         view = cluster.view("v")
-        assert view.state != "failed", view.error
+        with shows_bug():
+            assert view.state != "failed", view.error
 
 
 def test_a_large_transaction_and_a_second_copy_need_no_room_in_a_workers_folder(small_disk, launch):

@@ -1,5 +1,6 @@
 """The documents keep up with the code: their links and paths lead somewhere, and the README's example runs."""
 
+import ast
 import re
 from pathlib import Path
 
@@ -38,11 +39,32 @@ def test_the_journal_lists_every_entry(folder):
     assert not set(index.parent.glob("*.md")) - {index, *(file for file, _ in links(index))}
 
 
-def test_the_readme_leads_to_every_known_issue():
-    assert (ROOT / "docs/known-issues.md", "") in links(ROOT / "README.md")
-    section = (ROOT / "docs/known-issues.md").read_text()
-    marked = {f"tests/{file.name}" for file in ROOT.glob("tests/test_*.py") if re.search(r"\bknown_issue\(", file.read_text())}
-    assert set(re.findall(r"tests/test_\w+\.py", section)) == marked
+def marked_tests():
+    """The file and the name of each test that is expected to fail, for all of its cases or for some."""
+    for file in ROOT.glob("tests/test_*.py"):
+        marks = {"known_issue"}
+        for node in ast.parse(file.read_text()).body:
+            if marks & {part.id for part in ast.walk(node) if isinstance(part, ast.Name)}:
+                if isinstance(node, ast.Assign):
+                    marks |= {target.id for target in node.targets}
+                else:
+                    yield file, node.name
+    for file in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tools/**/*.rs")]:
+        yield from ((file, name) for name in re.findall(r"#\[(?:should_panic|ignore).*?\bfn (\w+)", file.read_text(), re.DOTALL))
+
+
+def test_the_known_issues_name_just_the_tests_that_are_expected_to_fail():
+    listed = re.findall(r'\]\(\.\./(\S+) "(\w+)"\)', (ROOT / "docs/known-issues.md").read_text())
+    assert {(ROOT / file, name) for file, name in listed} == set(marked_tests())
+
+
+def test_no_test_has_a_wider_excuse_than_the_mark_of_a_known_issue():
+    assert [file.name for file in ROOT.glob("tests/**/*.py") if re.search(r"\.xfai[l]\b", file.read_text())] == ["marks.py"]
+
+
+def test_the_readme_ends_with_the_known_issues():
+    last_section = (ROOT / "README.md").read_text().rpartition("\n## ")[2]
+    assert last_section.startswith("Known issues") and "(docs/known-issues.md)" in last_section
 
 
 def test_the_architecture_names_code_that_exists():

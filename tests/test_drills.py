@@ -8,9 +8,10 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Upstream, known_issue
+from harness import Upstream, known_issue, shows_bug
 from harness.bucket import Bucket
 from harness.cluster import BINARY
+from harness.staleness import delays_of_benchmark
 
 pytestmark = pytest.mark.timed
 # LONG_DRILLS adds the runs at full size, some of which have missed the five seconds: `heavy-load` kept them in 1 run of
@@ -73,8 +74,10 @@ BUSY = f"{SMALL} --rows 100000000 --standing 60"
 
 
 def assert_the_benchmark_keeps_the_five_seconds(flags, environment=None):
-    """It fails by itself at over 5 s, and on a view that isn't exact."""
-    subprocess.run([BINARY, "bench", *flags.split()], env=os.environ | (environment or {}), check=True, timeout=2 * 3600)
+    """A known issue excuses only lateness, and no wrong row, refusal or dead node."""
+    delays = delays_of_benchmark(flags, 2 * 3600, environment)
+    with shows_bug():
+        assert not delays
 
 
 @long
@@ -144,4 +147,5 @@ def test_all_tpch_views_together_keep_the_five_seconds():
     """It installs DuckDB and the generator from PyPI."""
     command = [Path(__file__).parent.parent / "peers/run", "tpc", "tpch", "--keep"]
     output = subprocess.check_output(command, env=os.environ | {"SEAMLINE": str(BINARY)}, text=True, timeout=3600)
-    assert float(re.search(r"worst_staleness_s=(\S+)", output)[1]) <= 5, output
+    with shows_bug():
+        assert float(re.search(r"worst_staleness_s=(\S+)", output)[1]) <= 5, output

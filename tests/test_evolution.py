@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pytest
 
-from harness import Oracle, Table, in_background, known_issue, patiently, refused, until
+from harness import Oracle, Table, in_background, known_issue, patiently, refused, shows_bug, until
 from harness.cluster import Clock
 from harness.producer import Stream, churn, recover
 
@@ -342,7 +342,8 @@ OTHER_DIGITS = known_issue("A replacement is refused if a computed numeric colum
 def test_a_replacement_may_compute_a_numeric_column_in_another_way(cluster, old, new):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, amount numeric(10,2), tip numeric(6,2))", "INSERT INTO t VALUES (1, 99999999.5, 1)")
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, {old} AS x FROM t", "CREATE MATERIALIZED VIEW w AS SELECT sum(x) FROM v")
-    cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, {new} AS x FROM t")
+    with shows_bug("2BP01"):
+        cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, {new} AS x FROM t")
     assert cluster.value("SELECT sum::text FROM w") == cluster.value(f"SELECT ({new})::text FROM t")
 
 

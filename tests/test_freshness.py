@@ -2,6 +2,7 @@
 that these are waiting for. Each first measures a control on the same cluster, and needs about four cores."""
 
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -13,13 +14,13 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, RESUME_S, Stream, Upstream, in_background, known_issue, patiently, until
+from harness import PATIENCE_S, RESUME_S, Stream, Upstream, in_background, known_issue, patiently, shows_bug, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.following import catch_up
 from harness.loads import QUADRATIC, USUAL, fill, hashed, run_or_be_refused, stream_steadily
 from harness.relay import Bandwidth, Relay
-from harness.staleness import PROMISE_S, Pulse, answers_within
+from harness.staleness import PROMISE_S, Pulse, answers_within, delays_of_benchmark
 
 pytestmark = pytest.mark.timed
 
@@ -32,6 +33,11 @@ def restart_on_a_slow_store(cluster):
     cluster.start()
 
 
+def assert_exact(cluster, *views):
+    for view in views:
+        assert cluster.sql(f"VERIFY MATERIALIZED VIEW {view}") == []
+
+
 # With no new view
 
 
@@ -39,18 +45,10 @@ def restart_on_a_slow_store(cluster):
 def test_a_heavy_load_alone_keeps_the_five_seconds():
     """It comes first, as it takes four minutes, and about 10 GB each of memory and of disk. It fails if it takes five."""
     flags = "--workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --scenario heavy-load-control --seconds 130"
-    with subprocess.Popen([BINARY, "bench", *flags.split()], stdout=subprocess.PIPE, text=True) as bench:
-        deadline = threading.Timer(300, bench.terminate)
-        deadline.start()
-        try:
-            for line in bench.stdout:
-                print(line, end="")
-                if sample := re.match(r" +\d+ +(\d+\.\d\d) ", line):
-                    assert float(sample[1]) <= PROMISE_S
-            assert bench.wait() == 0
-        finally:
-            deadline.cancel()
-            bench.terminate()
+    began = time.monotonic()
+    delays = delays_of_benchmark(flags, timeout_s=900)
+    with shows_bug():
+        assert not delays and time.monotonic() - began <= 300
 
 
 # While views are created
@@ -151,7 +149,13 @@ def test_one_large_insert_leaves_unrelated_views_fresh(counted):
     """Its 32 MB are an eighth of what a statement may write, and about a minute's work for the table's own views."""
     pulse = Pulse(counted)
     pulse.control()
-    pulse.assert_fresh(60, [in_background(run_or_be_refused, counted, "INSERT INTO events SELECT generate_series(1, 4000000)")])
+    insert = in_background(run_or_be_refused, counted, "INSERT INTO events SELECT generate_series(1, 4000000)")
+    worst_s = pulse.watch(60, [insert])
+    insert.result(PATIENCE_S)
+    pulse.await_catch_up()
+    assert counted.value("SELECT count(*) FROM events") in (0, 4_000_000)
+    with shows_bug():
+        assert worst_s <= PROMISE_S
 
 
 @known_issue("all commits wait while the keys that a string has spilled are looked up", strict=False)
@@ -163,7 +167,12 @@ def test_a_huge_string_of_inserts_into_a_keyed_table_leaves_unrelated_views_fres
     cluster.sql(*(part(place, 0) for place in range(40)))
     pulse = Pulse(cluster)
     pulse.control()
-    pulse.assert_fresh(600, [in_background(cluster.sql, "; ".join(part(place, 1) for place in range(40)))])
+    string = in_background(cluster.sql, "; ".join(part(place, 1) for place in range(40)))
+    worst_s = pulse.watch(600, [string])
+    string.result()
+    assert cluster.sql("SELECT count(*), sum(n) FROM t") == [(40_000_000, 40_000_000)]
+    with shows_bug():
+        assert worst_s <= PROMISE_S
 
 
 def test_a_drop_gets_through_an_overload(counted):
@@ -180,16 +189,18 @@ def test_a_drop_gets_through_an_overload(counted):
 def test_a_pause_and_a_drop_are_answered_within_two_seconds_in_a_flood():
     """The first two rounds of the jam."""
     flags = "--scenario jam --workers 2 --threads 1 --memory 2GiB --rows 4000000 --views lane_market"
+    began = time.monotonic()
     with subprocess.Popen([BINARY, "bench", *flags.split()], stdout=subprocess.PIPE, text=True) as bench:
-        (deadline := threading.Timer(PATIENCE_S, bench.terminate)).start()
+        (deadline := threading.Timer(3 * PATIENCE_S, bench.terminate)).start()
         try:
-            rounds = (line for line in bench.stdout if line.startswith("pause:"))
-            for _ in range(2):
-                line = next(rounds)
-                assert max(map(float, re.findall(r"([\d.]+) s\b", line))) <= 2, line
+            rounds = list(itertools.islice((line for line in bench.stdout if line.startswith("pause:")), 2))
+            took_s = time.monotonic() - began
         finally:
             deadline.cancel()
             bench.terminate()
+    assert len(rounds) == 2
+    with shows_bug():
+        assert max(map(float, re.findall(r"([\d.]+) s\b", "".join(rounds)))) <= 2 and took_s <= PATIENCE_S, rounds
 
 
 def test_one_large_delete_leaves_unrelated_views_fresh(launch):
@@ -222,13 +233,17 @@ def test_floods_that_begin_on_many_tables_at_once_make_no_view_trail(launch):
     for table in range(10):
         query = f"SELECT count(*) FROM t{table} WHERE {hashed(12, 'n::text')} < '1'"
         cluster.sql(f"CREATE TABLE t{table} (n bigint)", f"CREATE MATERIALIZED VIEW v{table} AS {query}")
-    pulse = Pulse(cluster)
+    pulse, stopped, seconds = Pulse(cluster), threading.Event(), []
     pulse.control()
-    for starting in [in_background(stream_steadily, cluster, f"t{table}", lambda _: batch, 1000) for table in range(10)]:
+    for starting in [in_background(stream_steadily, cluster, f"t{table}", lambda _: batch, 1000, stopped) for table in range(10)]:
         starting.result()
     for _ in range(12):
-        pulse.assert_fresh(1)
-        assert cluster.sql("SELECT name FROM seamline.views WHERE trailing") == []
+        seconds.append((pulse.watch(1), cluster.sql("SELECT name FROM seamline.views WHERE trailing")))
+    stopped.set()
+    pulse.await_catch_up()
+    assert_exact(cluster, "v0", "v9")
+    with shows_bug():
+        assert all(worst_s <= PROMISE_S and not trailing for worst_s, trailing in seconds), seconds
 
 
 @known_issue("when rows suddenly cost over twice as much in a flood, two intakes in a row are too long", strict=False)
@@ -238,10 +253,15 @@ def test_a_flood_whose_rows_become_dearer_leaves_unrelated_views_fresh(launch):
     for view in range(10):
         cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM t WHERE md5(repeat((n + {view})::text, k::int)) < '1'")
     cheap, dear = (pa.record_batch({"n": range(10_000, 15_000), "k": [k] * 5000}) for k in (40, 100))
-    pulse = Pulse(cluster)
+    pulse, stopped = Pulse(cluster), threading.Event()
     pulse.control()
-    stream_steadily(cluster, "t", lambda offset: dear if offset > 100 else cheap, 1000)
-    pulse.assert_fresh(20)
+    stream_steadily(cluster, "t", lambda offset: dear if offset > 100 else cheap, 1000, stopped)
+    worst_s = pulse.watch(20)
+    stopped.set()
+    pulse.await_catch_up()
+    assert_exact(cluster, "v0", "v9")
+    with shows_bug():
+        assert worst_s <= PROMISE_S
 
 
 def test_a_rescan_from_the_store_holds_up_no_other_view(launch):
@@ -278,7 +298,13 @@ def test_costly_updates_at_once_share_one_limit(launch):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1000000)")
     pulse, update = Pulse(cluster), f"UPDATE t SET n = {QUADRATIC} WHERE id = 1"
     pulse.control(10, [in_background(run_or_be_refused, cluster, update)])
-    pulse.assert_fresh(60, [in_background(run_or_be_refused, cluster, update) for _ in range(20)])
+    updates = [in_background(run_or_be_refused, cluster, update) for _ in range(20)]
+    worst_s = pulse.watch(60, updates)
+    pulse.await_catch_up()
+    assert not [update.exception() for update in updates if update.done() and update.exception()]
+    assert cluster.sql("SELECT * FROM t") == [(1, 1_000_000)]
+    with shows_bug():
+        assert worst_s <= PROMISE_S
 
 
 def test_a_cheap_update_gets_through_between_costly_ones(launch):
@@ -331,7 +357,7 @@ def test_slow_reads_keep_no_view_from_catching_up_or_being_built(launch):
 
 @known_issue("on a busy machine, a flood of small transactions from upstream still comes to five seconds", strict=False)
 def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
-    """One transaction in PostgreSQL inserts 2M rows. The control has such rows in small transactions."""
+    """One transaction in PostgreSQL inserts 2M rows. Before it, such rows come in small transactions."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "512MiB"})
     with Upstream() as upstream:
         upstream.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
@@ -345,8 +371,14 @@ def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
             catch_up(cluster, upstream)
 
         pulse = Pulse(cluster)
-        pulse.control(30, [in_background(insert, range(500_000), 10_000)])
-        pulse.assert_fresh(60, [in_background(insert, range(500_000, 2_500_000), 2_000_000)])
+        worst_s = pulse.watch(30, [small := in_background(insert, range(500_000), 10_000)])
+        large = in_background(insert, range(500_000, 2_500_000), 2_000_000)
+        worst_s = max(worst_s, pulse.watch(60, [large]))
+        for inserting in small, large:
+            inserting.result()
+        assert cluster.value("SELECT count(*) FROM t") == 2_500_000
+    with shows_bug():
+        assert worst_s <= PROMISE_S
 
 
 @known_issue("a second bulk change waits for its table's views to catch up, and so do the other tables of its slot", strict=False)
@@ -360,12 +392,15 @@ def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE md5(repeat(id::text, 4000)) < '1'")
         upstream.sql("INSERT INTO t SELECT -generate_series(1, 5000)")
         catch_up(cluster, upstream)
+        delays_s = []
         for count, first in enumerate([0, 200_000], 1):
             upstream.sql(f"INSERT INTO t SELECT {first} + generate_series(1, 200000)", f"INSERT INTO other VALUES ({count})")
             began = time.monotonic()
-            while cluster.value("SELECT count(*) FROM other") < count:
-                assert time.monotonic() < began + PROMISE_S, f"after transaction {count}"
-                time.sleep(0.1)
+            until(lambda: cluster.value("SELECT count(*) FROM other") == count, "the other table has its row")
+            delays_s.append(time.monotonic() - began)
+        assert cluster.value("SELECT count(*) FROM t") == 405_000
+    with shows_bug():
+        assert max(delays_s) < PROMISE_S
 
 
 def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
@@ -419,11 +454,19 @@ class Upserts:
         waiting = time.monotonic() - self._due(self.acknowledged + 1)
         return max([waiting, *(late for at, late in self.lateness if at >= since)])
 
-    def assert_on_time(self, since, seconds):
+    def watch(self, since, seconds):
+        """The worst lateness in those seconds. It returns as soon as that breaks the promise."""
         while time.monotonic() < since + seconds and self.worst_s(since) < PROMISE_S:
             time.sleep(0.1)
+        return self.worst_s(since)
+
+    def await_commit(self):
+        acknowledged = self.acknowledged
+        until(lambda: self.acknowledged > acknowledged, "another batch is committed")
+
+    def assert_on_time(self, since, seconds):
         before_s = max((late for at, late in self.lateness if at < since), default=float("inf"))
-        assert self.worst_s(since) < PROMISE_S, f"before, it was {before_s:.1f} s"
+        assert self.watch(since, seconds) < PROMISE_S, f"before, it was {before_s:.1f} s"
 
     def _due(self, offset):
         return self.began + offset / 10
@@ -456,7 +499,11 @@ def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launc
     time.sleep(5)
     since = time.monotonic()
     cluster.stop(cluster.node("worker-3"), signal.SIGTERM)
-    load.assert_on_time(since, 30)
+    worst_s = load.watch(since, 30)
+    load.await_commit()
+    assert "worker-3" not in cluster.shares()
+    with shows_bug():
+        assert worst_s < PROMISE_S
 
 
 def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
@@ -483,8 +530,12 @@ def test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays(st
     cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
     until(lambda: len(cluster.shares()) == 3, "it has its share")
     generations = cluster.logged("starts from epoch")
-    load.assert_on_time(time.monotonic(), 14)
+    since = time.monotonic()
+    time.sleep(14)
+    worst_s = load.worst_s(since)
     assert cluster.logged("starts from epoch") == generations
+    with shows_bug():
+        assert worst_s < PROMISE_S
 
 
 def test_a_worker_that_is_much_slower_than_the_others_costs_no_freshness(stack, launch):

@@ -247,6 +247,7 @@ def test_a_flood_of_idle_sessions_is_turned_away_and_ends_none(launch):
         # Longer than a session may stay overdrawn.
         time.sleep(3)
         assert len(sessions) >= 256
+        assert resident_mib(cluster.workers[0]) <= 64, "they were turned away too late"
         assert {outcome(session, "SELECT 1").sqlstate for session in sessions} == {None}
 
 

@@ -7,7 +7,7 @@ import time
 import pytest
 from confluent_kafka import Producer
 
-from harness import patiently, refused, until
+from harness import known_issue, patiently, refused, shows_bug, until
 from harness.kafka import Tansu, await_offsets, await_state, offsets
 from harness.relay import Relay
 
@@ -196,3 +196,22 @@ def test_refreshes_while_messages_flow_double_none(cluster, mock):
             mock.send("t", [{"n": 1}] * 5000, partition)
         cluster.sql("REFRESH TABLE t")
         assert cluster.value("SELECT * FROM v") == round * 20_000
+
+
+@known_issue("a restored topic goes unnoticed once the last message that was read is gone")
+def test_a_table_notices_a_topic_that_was_restored_and_trimmed_to_its_offset(cluster, mock):
+    """The mock gives each topic a new id. Without ids, and known by its name, this one looks as a restored one does."""
+    mock.hide_ids()
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t', topic_identity='name')}")
+    mock.send("t", [{"n": 1}] * 3)
+    await_offsets(cluster, {"t/0": 2})
+    cluster.kill()
+    mock.delete("t")
+    for _ in range(6):
+        mock.send("t", [{"n": 10}])
+    mock.trim("t", 3)
+    cluster.start()
+    is_stopped = "SELECT state = 'stopped' FROM seamline.sources"
+    until(lambda: offsets(cluster) == {"t/0": 5} or cluster.value(is_stopped), "the table has looked at its topic")
+    with shows_bug():
+        assert cluster.value(is_stopped)

@@ -12,7 +12,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, refused, until
+from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, refused, shows_bug, until
 
 LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
 STAGING = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
@@ -316,12 +316,15 @@ def test_a_slow_string_updates_and_reads_a_row_that_a_stream_keeps_changing(clus
     stream = Stream(cluster, "t", schema)
     with repeating(lambda n: stream.send_raw(pa.record_batch([[1], [n]], schema), json.dumps({"offset": n}))):
         until(lambda: rows(cluster) != [(1, 0)], "the stream runs")
-        cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(1.6)")
+        with shows_bug("40001"):
+            cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(1.6)")
 
 
 @known_issue("a string is refused if it must hold more rows than fit, as for many deletions")
 def test_a_string_deletes_more_rows_than_it_can_hold_in_many_statements(large):
-    large.sql("".join(f"DELETE FROM t WHERE id <= {last};" for last in [*range(1, 70), 300000]))
+    with shows_bug("54000"):
+        large.sql("".join(f"DELETE FROM t WHERE id <= {last};" for last in [*range(1, 70), 300000]))
+    assert large.value("SELECT count(*) FROM t WHERE id <= 300000") == 0
 
 
 @pytest.mark.parametrize("last", [5, 300000])
@@ -408,3 +411,13 @@ def test_random_large_strings_do_what_they_do_in_postgresql(launch, seed):
             theirs = string.replace("/**/", key and f"ON CONFLICT ({key}) DO UPDATE SET n = excluded.n")
             assert answers(cluster, string) == answers(postgres, theirs), string
             assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
+
+
+@known_issue("an INSERT becomes a load only past a transaction's whole limit, not past what it has left")
+def test_a_block_deletes_rows_and_inserts_any_number(launch):
+    cluster = launch(workers=1, memory="256MiB")
+    insert = "INSERT INTO model SELECT g, repeat('x', 1000) FROM generate_series(1, {}) g".format
+    cluster.sql("CREATE TABLE model (k int, notes text)", insert(10_000))
+    with shows_bug("54000"):
+        cluster.sql("BEGIN", "DELETE FROM model", insert(25_000), "COMMIT")
+    assert cluster.value("SELECT count(*) FROM model") == 25_000

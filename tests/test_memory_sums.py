@@ -12,11 +12,11 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import Cluster, Stream, in_background, known_issue, patiently, until
+from harness import RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, shows_bug, until
 from harness.cluster import with_flags
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
-from harness.memory import peak_of, resident_mib, within_memory
+from harness.memory import peak_of, resident_mib, shows_excess_memory, within_memory
 from test_drills import long
 from test_memory import MEMORY_MIB, load
 
@@ -288,12 +288,15 @@ def test_a_crowd_of_large_writes_and_reads_never_passes_the_memory(launch):
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT tag, count(*) AS n, count(DISTINCT word) AS words FROM t GROUP BY tag")
     writes = [f"INSERT INTO t SELECT {tag}, n, repeat(md5(n::text), 40) FROM generate_series(1, 30000) n" for tag in range(6)]
     reads = 3 * ["SELECT length(string_agg(repeat(md5(n::text), 40), '')) FROM generate_series(1, 48000) n"]
-    for _ in range(30):
-        with peak_of(lambda: resident_mib(cluster.workers[0])) as peak:
+    with shows_excess_memory(cluster), peak_of(lambda: resident_mib(cluster.workers[0])) as peak:
+        for _ in range(30):
             for running in [in_background(run_or_be_refused, cluster, statement) for statement in writes + reads]:
                 running.result()
+            expected = cluster.sql("SELECT DISTINCT tag, 30000 AS n, 30000 AS words FROM t ORDER BY tag")
+            assert cluster.sql("SELECT * FROM v ORDER BY tag") == expected
+            cluster.sql("TRUNCATE t")
+    with shows_bug():
         assert peak[0] <= 768
-        cluster.sql("TRUNCATE t")
 
 
 @known_issue("A view that a small worker has failed stays failed once that worker is gone")
@@ -310,6 +313,8 @@ def test_a_small_worker_fails_no_ready_view_for_good():
         small.process.terminate()
         small.process.wait()
         patiently(cluster.pass_commits, 20)
+        with shows_bug():
+            assert cluster.view("v").state != "failed"
         assert cluster.value("SELECT count(*) FROM v") == 79996
 
 
@@ -334,3 +339,17 @@ def test_a_kafka_message_waits_for_either_of_two_equal_workers(launch, first):
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or rejected(), "the small worker has met the message")
         assert not rejected()
+
+
+@known_issue("deletions that hang in a folder keep their threads, until none is left for the log")
+def test_deletions_that_hang_stop_no_commits(launch, tmp_path):
+    """A round of deletions is given up after 20 s, and the third finds no thread."""
+    source = SLOW_UNLINK.replace("sleep(15)", "sleep(1000)")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "hang.so"], input=source, text=True, check=True)
+    cluster = launch(workers=1, commit_every=1, environment={"LD_PRELOAD": str(tmp_path / "hang.so")})
+    cluster.sql("CREATE TABLE t (id int)")
+    end = time.monotonic() + 90
+    while time.monotonic() < end:
+        with shows_bug():
+            assert seconds_until(lambda: cluster.sql("INSERT INTO t VALUES (1)"), RESUME_S) is not None
+        time.sleep(0.1)

@@ -9,10 +9,9 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from harness import in_background, refused, until
+from harness import in_background, known_issue, refused, shows_bug, until
 from harness.cluster import BINARY, patiently
 from harness.loads import USUAL, hashed, stream_steadily
-from harness.marks import known_issue
 from harness.processes import spawn
 from harness.staleness import Pulse, answers_within
 from shop import ORDERS, WITNESSES
@@ -92,8 +91,15 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize("rounds", [4, pytest.param(20, marks=known_issue("costly expressions take a core more", strict=False))])
-def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch, rounds):
+@pytest.mark.parametrize(
+    "rounds, read",
+    [
+        (4, "series"),
+        pytest.param(20, "series", marks=known_issue("costly expressions take a core more", strict=False)),
+        pytest.param(20, "cross join", marks=known_issue("a read's batch of a cross join takes a core more", strict=False)),
+    ],
+)
+def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch, rounds, read):
     """A flood, a backfill and a long read could each fill a core."""
     cluster, costly = launch(**USUAL | {"workers": 1, "threads": 1}), hashed(rounds, "(a.id + b.id)::text")
     load_hot_key(cluster, 10_000)
@@ -102,12 +108,16 @@ def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch, rounds):
     batch, query = pa.record_batch({"n": range(5000)}), f"SELECT count(*) FROM hot a, hot b WHERE {costly} < '1'"
     stream_steadily(cluster, "events", lambda _: batch, 1000)
     cluster.create_view("v", query)
-    in_background(cluster.sql, f"SELECT id FROM generate_series(1, 90000000) AS ids (id) WHERE {hashed(rounds, 'id::text')} < '0001'")
+    series = f"SELECT id FROM generate_series(1, 90000000) AS ids (id) WHERE {hashed(rounds, 'id::text')} < '0001'"
+    in_background(cluster.sql, {"series": series, "cross join": query}[read])
 
     time.sleep(2)
     began, before_s = time.monotonic(), processor_s(cluster.workers[0].pid)
     time.sleep(8)
-    assert 0.3 < (processor_s(cluster.workers[0].pid) - before_s) / (time.monotonic() - began) < 1.25
+    cores = (processor_s(cluster.workers[0].pid) - before_s) / (time.monotonic() - began)
+    assert cores > 0.3
+    with shows_bug():
+        assert cores < 1.25
 
 
 def processor_s(pid, thread_name=None):

@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from harness import known_issue, outcome, refused
+from harness import known_issue, outcome, refused, shows_bug
 
 ITEMS = [
     """CREATE TABLE items (id int PRIMARY KEY, name text, price numeric(8,2), quantity int, code text, weight real,
@@ -501,6 +501,8 @@ def test_json_agg_spaces_its_elements_as_postgres_does(oracle, rows):
 @pytest.mark.parametrize("query", ["SELECT * FROM t a LEFT JOIN t b NATURAL JOIN t c ON a.k = b.k", "SELECT true BETWEEN k < 2 AND true FROM t"])
 def test_valid_sql_is_no_syntax_error(oracle, query):
     oracle.run("CREATE TABLE t (k int)", "INSERT INTO t VALUES (1)")
+    with oracle.cluster.connect() as connection, shows_bug():
+        assert outcome(connection, query).sqlstate != "42601"
     oracle.same_as_read_and_view(query, may_refuse=True)
 
 

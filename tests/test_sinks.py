@@ -8,7 +8,7 @@ import time
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, refused, until
+from harness import Upstream, in_background, known_issue, patiently, refused, shows_bug, until
 from harness.following import catch_up
 from harness.producer import churn, recover
 from harness.relay import Relay
@@ -127,6 +127,8 @@ def test_a_trigger_finds_its_table_in_a_schema_where_strangers_may_create(small,
     with receiver.guest():
         small.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", sink(receiver, "out", "t"))
         until(lambda: receiver.sql("TABLE out") or small.value("SELECT state FROM seamline.sinks") == "down", "it has tried")
+        with shows_bug():
+            assert '"audit" does not exist' not in str(small.value("SELECT error FROM seamline.sinks"))
     assert receiver.sql("TABLE audit") == [("INSERT",)]
 
 
@@ -335,7 +337,8 @@ def test_a_sink_that_is_down_stays_so_through_a_recovery(small, receiver):
         relay.drops = lambda *_: True
         small.kill()
         small.start()
-        assert patiently(small.value, "SELECT state FROM seamline.sinks") == "down"
+        with shows_bug():
+            assert patiently(small.value, "SELECT state FROM seamline.sinks") == "down"
 
 
 def test_a_sink_whose_commit_is_never_answered_resumes_or_says_that_it_is_down(small, receiver):
@@ -760,7 +763,9 @@ def test_sinks_to_a_parent_and_its_child_do_not_block_each_other(small, receiver
     small.sql("UPDATE t SET id = 2")
     blocked = "SELECT count(*) = 2 FROM seamline.sinks WHERE error LIKE '%foreign key%'"
     until(lambda: receiver.sql("TABLE child") == [(2,)] or small.value(blocked), "both sinks have tried")
-    assert receiver.sql("TABLE child") == [(2,)]
+    assert receiver.sql("TABLE child") in ([(1,)], [(2,)])
+    with shows_bug():
+        assert receiver.sql("TABLE child") == [(2,)]
 
 
 def test_a_table_with_nothing_of_its_own_is_not_held_up_by_a_trigger_for_updates(small, receiver):
@@ -831,7 +836,8 @@ def test_another_clients_write_is_undone_with_the_next_epoch(small, receiver, sl
     with receiver.connect() as other:
         other.execute("BEGIN; INSERT INTO report VALUES (-1); COMMIT; BEGIN")
         pass_row(small, receiver, 2)
-        assert not receiver.sql("SELECT id FROM report WHERE id = -1")
+        with shows_bug():
+            assert not receiver.sql("SELECT id FROM report WHERE id = -1")
 
 
 def test_only_changes_are_written_whatever_else_the_triggers_do(small, receiver):
@@ -1126,3 +1132,31 @@ def test_a_sink_notices_that_its_cluster_has_gone_back_in_time(small, receiver, 
     patiently(small.sql, "INSERT INTO t VALUES (3)")
     await_equal(small, receiver, "report", "t")
     await_running(small)
+
+
+@known_issue("a sink stays down if rows exchange the values of a unique index that isn't DEFERRABLE")
+def test_rows_may_exchange_the_values_of_a_unique_index(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, note text)")
+    small.sql("CREATE TABLE t (id int, rank int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET rank = 3 - rank")
+    ranks, is_down = "SELECT rank FROM report ORDER BY id", "SELECT state = 'down' FROM seamline.sinks"
+    until(lambda: receiver.sql(ranks) != [(1,), (2,)] or small.value(is_down), "the sink has tried")
+    with shows_bug():
+        assert receiver.sql(ranks) != [(1,), (2,)]
+    assert receiver.sql(ranks) == [(2,), (1,)]
+
+
+@known_issue("a sink stays down while a deletion would cascade to a row that stays")
+def test_a_parent_may_get_another_key_under_a_cascade(small, receiver):
+    parent = "parent int REFERENCES report (code) ON DELETE CASCADE"
+    receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, {parent}, note text)")
+    small.sql("CREATE TABLE t (id int, code int, parent int)", "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1)")
+    small.sql(sink(receiver, "report", "t", primary_key="id"))
+    await_epoch(small, receiver)
+    small.sql("UPDATE t SET id = 9 WHERE id = 1")
+    ids, is_down = "SELECT id FROM report ORDER BY id", "SELECT state = 'down' FROM seamline.sinks"
+    until(lambda: receiver.sql(ids) != [(1,), (2,)] or small.value(is_down), "the sink has tried")
+    with shows_bug():
+        assert receiver.sql(ids) != [(1,), (2,)]
+    assert receiver.sql(ids) == [(2,), (9,)]

@@ -4,6 +4,7 @@ The worker must stay within its memory, refuse only with a code for what is too 
 table through one way in. For 100 fresh seeds: `SIZE_FUZZ=100 pytest tests/test_size_fuzz.py -n 4`. To repeat some: `SIZE_FUZZ=17..20`.
 """
 
+import contextlib
 import json
 import os
 import time
@@ -15,9 +16,9 @@ import pytest
 from confluent_kafka import Producer
 
 from fuzz import seeds
-from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, until
+from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, shows_bug, until
 from harness.kafka import Tansu
-from harness.memory import within_memory
+from harness.memory import shows_excess_memory, within_memory
 
 MEMORY_MIB = 256
 STEPS = 12
@@ -211,21 +212,15 @@ class Story:
             until(lambda: patiently(self.cluster.sql, query) == expected, "the table has all its rows")
 
 
-#: One for each way in. Most that go through Kafka or a followed table take gigabytes of disk, and these two don't.
-SEEDS = [0, 1, 2, 1138, 934]
-
-
-# SIZE_FUZZ tries further seeds: 4 of 68 failed at `be624ef`. Off because those took 30 minutes, and some take gigabytes
-# of disk. Turn it on after a change to how memory is counted. See journal/long-runs.md.
-@pytest.mark.parametrize("seed", seeds(os.environ["SIZE_FUZZ"]) if "SIZE_FUZZ" in os.environ else SEEDS)
-def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed):
-    random, cluster = Random(seed), launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+def play(seed, stack, cluster, tmp_path, watch):
+    """Plays a seed's story, with each life of the worker in the context `watch()`."""
+    random = Random(seed)
     columns = "id int PRIMARY KEY, key int, text text" + "".join(f", c{it} bigint" for it in range(size(random, 300) - 1))
     door = [Door, Copy, Flight, Kafka, Followed][seed % 5](stack, cluster, columns, tmp_path)
     story, steps = Story(random, cluster, door), STEPS
     print(type(door).__name__, columns.count(",") + 1, "columns")
     while steps:
-        with within_memory(cluster.workers[0], MEMORY_MIB):
+        with watch():
             story.check()
             for _ in range(life := random.randint(1, steps)):
                 step = random.choice([story.put] * 4 + [story.delete, story.add_column, story.create_views, story.create_views, story.crowd])
@@ -238,13 +233,27 @@ def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tm
             cluster.start()
 
 
+#: One for each way in. Most that go through Kafka or a followed table take gigabytes of disk, and these two don't.
+SEEDS = [0, 1, 2, 1138, 934]
+
+
+# SIZE_FUZZ tries further seeds: 4 of 68 failed at `be624ef`. Off because those took 30 minutes, and some take gigabytes
+# of disk. Turn it on after a change to how memory is counted. See journal/long-runs.md.
+@pytest.mark.parametrize("seed", seeds(os.environ["SIZE_FUZZ"]) if "SIZE_FUZZ" in os.environ else SEEDS)
+def test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed):
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    play(seed, stack, cluster, tmp_path, lambda: within_memory(cluster.workers[0], MEMORY_MIB))
+
+
 # LONG_DRILLS shows a known issue here: these seeds have taken a worker of 256 MiB to 333, and past 512. Off because
 # they take minutes. Turn it on when you work on that issue. See journal/long-runs.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 @known_issue("a followed table of wide rows under many views takes a worker past its memory", strict=False)
 @pytest.mark.parametrize("seed", [76304414, 76304429])
 def test_the_seeds_that_have_taken_a_worker_past_its_memory(stack, launch, tmp_path, seed):
-    test_no_size_takes_a_worker_past_its_memory_or_loses_a_row(stack, launch, tmp_path, seed)
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+    with shows_excess_memory(cluster):
+        play(seed, stack, cluster, tmp_path, contextlib.nullcontext)
 
 
 # What other seeds have found, in small
@@ -263,7 +272,8 @@ def test_a_string_agg_over_wide_rows_leaves_their_source_twenty_rows_a_second(st
     door.put(range(5000, 5040), 1000, 900_000)
     began = time.monotonic()
     until(lambda: cluster.value("SELECT count(*) FROM t") == 5040, "the wide rows are in")
-    assert time.monotonic() - began < 2
+    with shows_bug():
+        assert time.monotonic() - began < 2
 
 
 @known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False)
@@ -272,7 +282,7 @@ def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack,
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     door = Followed(stack, cluster, COLUMNS, tmp_path)
     story = Story(Random(4), cluster, door)
-    with within_memory(cluster.workers[0], MEMORY_MIB):
+    with shows_excess_memory(cluster):
         door.put(range(24), 1, 4 << 20)
         story.widths = dict.fromkeys(range(24), 4 << 20)
         story.check()
@@ -282,15 +292,21 @@ def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack,
         story.check()
 
 
-@known_issue("where many rows begin alike for megabytes, the bounds of their segments are as long, and stay in memory", strict=False)
+@known_issue("where many rows begin alike for megabytes, the bounds of their segments fill the memory, and their view fails", strict=False)
 def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch):
     """From the seed 185518979. It passes if they differ at their starts."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql(f"CREATE TABLE t ({COLUMNS})", "CREATE MATERIALIZED VIEW v AS SELECT id, text FROM t ORDER BY text, id LIMIT 1")
-    with within_memory(cluster.workers[0], MEMORY_MIB):
+    with shows_excess_memory(cluster):
         for first in range(0, 30, 3):
-            cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
-        assert cluster.sql("SET statement_timeout = '20s'", "SELECT id FROM v") == [(0,)]
+            with shows_bug("53200"):
+                cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
+        with cluster.connect() as connection:
+            connection.execute("SET statement_timeout = '20s'")
+            read = outcome(connection, "SELECT id FROM v")
+        assert not accepted(read, UNANSWERED) or read.rows == [(b"0",)]
+    with shows_bug():
+        assert read.sqlstate is None, read.message
 
 
 @known_issue("while rows of a fourteenth of the memory are written and merged, a scan is refused, or the worker takes too much", strict=False)
@@ -303,8 +319,13 @@ def test_a_scan_finds_room_while_very_large_rows_are_merged(launch):
             for id in range(12):
                 connection.execute("INSERT INTO t VALUES (%s, %s)", (id, os.urandom((MEMORY_MIB << 20) // 28).hex()))
 
-    with within_memory(cluster.workers[0], MEMORY_MIB):
-        writing = in_background(write)
+    with shows_excess_memory(cluster):
+        writing, scans = in_background(write), []
         while not writing.done():
-            cluster.sql("SELECT max(md5(text)) FROM t")
-        writing.result()
+            with cluster.connect() as connection:
+                scans.append(accepted(outcome(connection, "SELECT max(md5(text)) FROM t"), {"53200"}))
+        with shows_bug("53200"):
+            writing.result()
+        assert cluster.value("SELECT count(*) FROM t") == 12
+    with shows_bug():
+        assert all(scans)

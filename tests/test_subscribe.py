@@ -14,7 +14,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, in_background, known_issue, patiently, refused, seamline, until
+from harness import LAGGING_COMMITS, PATIENCE_S, in_background, known_issue, patiently, refused, seamline, shows_bug, until
 from harness.memory import resident_mib
 from harness.postgres import program
 
@@ -333,7 +333,8 @@ def test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming(cluster)
         later.catch_up(cluster)
         cluster.sql("DELETE FROM t WHERE id = 3")
         assert rows() == [(1, 30)]
-        assert later.catch_up(cluster) == {(1, 30, 2): 1}
+        with shows_bug("72000"):
+            assert later.catch_up(cluster) == {(1, 30, 2): 1}
 
 
 def test_a_subscriber_with_old_columns_that_outlasts_a_leader_does_not_resume_with_others(launch):
@@ -403,7 +404,8 @@ def test_a_subscriber_that_came_while_a_view_was_being_replaced_resumes_after_th
     subscriber.catch_up(cluster)
     cluster.set_rate("DEFAULT", cluster.value("SELECT name FROM seamline.views WHERE name <> 'totals'"))
     until(lambda: cluster.value("SELECT max(total) FROM totals") == 20, "the view is replaced")
-    assert subscriber.catch_up(cluster) == {(1, 20): 1, (2, 5): 1}
+    with shows_bug("72000"):
+        assert subscriber.catch_up(cluster) == {(1, 20): 1, (2, 5): 1}
 
 
 def test_a_replacement_that_a_first_subscriber_overtakes_keeps_that_subscriber(cluster):

@@ -1,10 +1,11 @@
 """Minimums, maximums and top-Ns that keep only each group's best rows, while their winners are deleted."""
 
 import re
+import time
 
 import pytest
 
-from harness import known_issue, patiently, until
+from harness import known_issue, patiently, shows_bug, until
 
 ROWS = 1_200_000
 VIEWS = {
@@ -68,9 +69,11 @@ def test_the_oldest_rows_are_expected_to_go(cluster):
 def test_a_refill_stores_rows_in_proportion_to_the_winners_that_were_deleted(loaded):
     check_after(loaded, "DELETE FROM t WHERE n > 800000")
     plan = "\n".join(line for [line] in loaded.sql("EXPLAIN ANALYZE MATERIALIZED VIEW top"))
-    assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 2, plan
+    with shows_bug():
+        assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 2, plan
 
 
+@known_issue("a top N that has run out of rows at once is never built again with all of them", strict=False)
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
     for step in range(1, 15):
         is_extreme = f"n NOT BETWEEN {step * 2500} AND {999983 - step * 2500}"
@@ -79,4 +82,10 @@ def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(
     until(
         lambda: not any(is_truncated(loaded, name) for name in ["extremes", "by_text"]), "the views keep all their rows"
     )
-    check_after(loaded, "DELETE FROM t WHERE n NOT BETWEEN 300000 AND 700000")
+    for margin in 100_000, 300_000:
+        check_after(loaded, f"DELETE FROM t WHERE n NOT BETWEEN {margin} AND {1_000_000 - margin}")
+    end = time.monotonic() + 20
+    while (truncated := [name for name in VIEWS if is_truncated(loaded, name)]) and time.monotonic() < end:
+        time.sleep(0.5)
+    with shows_bug():
+        assert not truncated

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import outcome, patiently, refused, until
+from harness import known_issue, outcome, patiently, refused, shows_bug, until
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -256,3 +256,12 @@ def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):
             ours.execute(statement)
     for statement in ["SET TimeZone = 'UTC'", *statements]:
         ours.execute(statement)
+
+
+@known_issue("a retention on local times keeps a row until it is old enough in UTC too")
+def test_a_retention_deletes_a_local_time_of_an_easterly_zone_once_it_is_old(cluster):
+    old = "INSERT INTO u VALUES (1, localtimestamp - interval '1 hour')"
+    cluster.sql("SET TIME ZONE 'Asia/Tokyo'", f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}", old)
+    left = after_a_pass(cluster, "u")
+    with shows_bug():
+        assert not left

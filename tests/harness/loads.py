@@ -33,10 +33,10 @@ def run_or_be_refused(cluster, statement, worker=0):
         assert outcome(connection, statement).sqlstate in {None, "53000", "53200", "54000", "0A000"}
 
 
-def stream_steadily(cluster, table, batch_at, per_second):
-    """Sends `batch_at(offset)` on a fixed schedule, for as long as the cluster lives. Returns a function that tells by
-    how many seconds the table is behind that schedule."""
-    stream, stopped, began = Stream(cluster, table, batch_at(0).schema), threading.Event(), time.monotonic()
+def stream_steadily(cluster, table, batch_at, per_second, stopped=None):
+    """Sends `batch_at(offset)` on a fixed schedule, until the cluster ends or the event `stopped` is set. Returns a
+    function that tells by how many seconds the table is behind that schedule."""
+    stream, stopped, began = Stream(cluster, table, batch_at(0).schema), stopped or threading.Event(), time.monotonic()
     cluster.clients.callback(stopped.set)
 
     def send():

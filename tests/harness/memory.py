@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 from types import SimpleNamespace
 
+from .marks import shows_bug
 from .waiting import in_background
 
 #: How much of its `--memory` a node may be seen to hold. This never rises: a node that takes more has a bug.
@@ -53,10 +54,10 @@ class MemoryWatch:
                     os.kill(pid, signal.SIGKILL)
 
     def excesses(self):
-        """Stops watching, and says which nodes took too much."""
+        """Stops watching, and says which nodes took too much. Whoever asks first must judge that, as it is told only once."""
         self.stop.set()
         self.watching.result()
-        peaks = self.peaks.values()
+        peaks, self.peaks = self.peaks.values(), {}
         return [f"{name} has {memory:.0f} MiB, and took {mib}" for mib, memory, name in peaks if mib > memory * TOLERANCE]
 
 
@@ -93,3 +94,16 @@ def within_memory(node, memory_mib):
         print(f"at most {peak[0]} MiB")
         assert peak[0] <= memory_mib * TOLERANCE, f"{node.name} has {memory_mib} MiB, and took {peak[0]}"
     assert resident_mib(node), f"{node.name} has died"
+
+
+@contextlib.contextmanager
+def shows_excess_memory(cluster):
+    """In the place of `within_memory`, where taking too much is the known issue. It excuses no failure of the block."""
+    try:
+        with peak_of(lambda: max(map(resident_mib, cluster.workers))) as peak:
+            yield
+    finally:
+        excesses = cluster.memory_watch.excesses()
+    assert all(excess.startswith("worker") for excess in excesses), excesses
+    with shows_bug():
+        assert not excesses and peak[0] <= mib_of(cluster.flags["memory"]) * TOLERANCE, f"a worker took {peak[0]} MiB"

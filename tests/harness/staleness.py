@@ -1,15 +1,21 @@
 """Staleness as a client sees it. Each watch ends as soon as its limit is passed."""
 
 import contextlib
+import os
+import subprocess
 import time
 
 import pyarrow as pa
 
+from . import waiting
+from .cluster import BINARY
 from .loads import stream_steadily
 from .waiting import in_background
 
 #: The most staleness that a ready view may have.
 PROMISE_S = 5
+#: The exit code of a benchmark that was exact, but late.
+LATE = 3
 
 
 def answers_within(limit_s, cluster, statement):
@@ -18,6 +24,20 @@ def answers_within(limit_s, cluster, statement):
         in_background(cluster.sql, statement).result(limit_s)
         return True
     return False
+
+
+def delays_of_benchmark(flags, timeout_s, environment=None):
+    """Runs `seamline bench`, which must end exact, and gives the lines in which it says what was late."""
+    argv = [BINARY, "bench", *flags.split()]
+    with subprocess.Popen(argv, env=os.environ | (environment or {}), stderr=subprocess.PIPE, text=True) as bench:
+        try:
+            _, errors = bench.communicate(timeout=timeout_s)
+        finally:
+            bench.terminate()
+    print(errors)
+    delays = [line for line in errors.splitlines() if line.startswith("late: ")]
+    assert bench.returncode == (LATE if delays else 0), errors
+    return delays
 
 
 class Pulse:
@@ -43,7 +63,7 @@ class Pulse:
     def _worst(self):
         return max(self.peak, time.monotonic() - self.shown)
 
-    def _watch(self, seconds, until):
+    def watch(self, seconds, until=()):
         """The most staleness in the next `seconds`, or until two seconds after all those futures are done."""
         self.peak, end = 0, time.monotonic() + seconds
         while time.monotonic() < end and self._worst() <= PROMISE_S:
@@ -54,11 +74,15 @@ class Pulse:
 
     def control(self, seconds=4, until=()):
         """Watches before the hardship begins, so that a slow machine isn't taken for its effect."""
-        self.in_control = self._watch(seconds, until)
+        self.in_control = self.watch(seconds, until)
         assert self.in_control <= PROMISE_S, "even the control is stale"
 
+    def await_catch_up(self):
+        now = time.monotonic()
+        waiting.until(lambda: self.shown >= now, "the watched view has caught up")
+
     def assert_fresh(self, seconds, until=()):
-        worst = self._watch(seconds, until)
+        worst = self.watch(seconds, until)
         assert worst <= PROMISE_S, f"the view was at least {worst:.1f} s stale, and {self.in_control:.1f} s in the control"
         for future in until:
             if future.done():

@@ -34,7 +34,11 @@ fn at_half_speed_the_youngest_views_trail_and_they_return_only_once_there_is_roo
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
     story.has_caught_up = true;
     assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
-    assert_eq!(run(story.skip(), 1800, 2), "v5 v6 v7 v8 v9");
+    // Each second takes at least one epoch, so a view that returns for a single commit shows.
+    let end = story.now + Duration::from_secs(1800);
+    while story.now < end {
+        assert_eq!(run(story.skip(), 1, 2), "v5 v6 v7 v8 v9");
+    }
     assert_eq!(run(&mut story, 8, 1), "");
 }
 
