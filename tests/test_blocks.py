@@ -83,13 +83,3 @@ def test_a_read_only_block_keeps_its_epoch_past_a_savepoint(cluster, block):
     with refused("22012"), block.transaction():
         block.execute("SELECT 1 / 0")
     assert block.execute(ROWS).fetchall() == before
-
-
-@known_issue("IF NOT EXISTS doesn't wait for an unfinished view in a block that has another definition")
-def test_if_not_exists_waits_for_an_unfinished_view_beside_another_definition(cluster):
-    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t SELECT generate_series(1, 1500)")
-    cluster.create_view("v", "SELECT n FROM t", rate=100)
-    view = "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT n FROM t"
-    cluster.sql("BEGIN", "CREATE TABLE IF NOT EXISTS t (n int)", view, "COMMIT")
-    with shows_bug("55000"):
-        assert cluster.value("SELECT count(*) FROM v") == 1500

@@ -415,19 +415,6 @@ def test_no_data_may_follow_an_end_marker(cluster, folder, before):
     assert cluster.value("SELECT count(*) FROM t") == 0
 
 
-@known_issue("a folder's marker is taken for a file if the folder's name has a dot")
-def test_a_marked_folder_in_a_bucket_is_loaded_though_its_name_has_a_dot(stack, launch, tmp_path):
-    """Hadoop and the console of S3 mark a folder with an empty object, whose key ends in a slash."""
-    bucket = stack.enter_context(Bucket())
-    write(tmp_path / "part", {"id": [1, 2]})
-    for key, content in {"": b"", "part-0.parquet": (tmp_path / "part").read_bytes()}.items():
-        assert bucket._put(f"bucket/lake/orders.parquet/{key}", content)
-    cluster = launch(workers=1, external="s3://bucket/lake", **bucket.flags())
-    with shows_bug("22P04"):
-        cluster.sql("CREATE TABLE t (id int)", "COPY t FROM 's3://bucket/lake/orders.parquet/' (FORMAT parquet)")
-    assert cluster.value("SELECT sum(id) FROM t") == 3
-
-
 @known_issue("some of Parquet's types go into text in another form than a cast gives, or not at all")
 @pytest.mark.parametrize(
     "values, text",

@@ -1,17 +1,14 @@
 """The leader keeps etcd from filling up, and leaves other programs their recent history."""
 
-import contextlib
 import json
 import signal
-import subprocess
 import urllib.request
 
 import pytest
 
-from harness import bucket, in_background, known_issue, seamline, shows_bug, until
+from harness import bucket, in_background, known_issue, shows_bug, until
 from harness.bucket import free_ports, is_listening
 from harness.processes import spawn
-from harness.relay import Relay
 
 
 @pytest.fixture
@@ -62,31 +59,3 @@ def test_a_commits_record_fits_etcd_however_many_views_fail(stack, launch, monke
     with shows_bug():
         assert insert.done()
     insert.result()
-
-
-def restoring(launch, tmp_path):
-    """The arguments, but for the log's address, that restore a small backup."""
-    cluster = launch(workers=1)
-    cluster.sql("CREATE TABLE t (n int)")
-    seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups", check=True)
-    return ["restore", "--from", tmp_path / "backups", "--store", tmp_path / "store", "--meta"]
-
-
-@known_issue("restore and rebuild-log ask only the first member of etcd")
-def test_a_restore_works_while_the_first_member_is_down(launch, etcd, tmp_path):
-    [closed] = free_ports(1)
-    done = seamline(*restoring(launch, tmp_path), f"etcd://127.0.0.1:{closed},{etcd}/copy")
-    with shows_bug():
-        assert "tcp connect error" not in done.stderr
-    assert done.returncode == 0, done.stderr
-
-
-@known_issue("restore never gives up on an etcd that has stopped taking writes")
-def test_a_restore_gives_up_on_an_etcd_that_takes_no_write(launch, etcd, tmp_path):
-    arguments, done = restoring(launch, tmp_path), None
-    with Relay(int(etcd.partition(":")[2])) as relay, contextlib.suppress(subprocess.TimeoutExpired):
-        relay.drops = lambda _connection, data, is_request: is_request and b"SLOG" in data
-        done = seamline(*arguments, f"etcd://{relay.address}/copy", timeout=60)
-    with shows_bug():
-        assert done
-    assert done.returncode

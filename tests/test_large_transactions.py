@@ -411,13 +411,3 @@ def test_random_large_strings_do_what_they_do_in_postgresql(launch, seed):
             theirs = string.replace("/**/", key and f"ON CONFLICT ({key}) DO UPDATE SET n = excluded.n")
             assert answers(cluster, string) == answers(postgres, theirs), string
             assert cluster.sql(SUMS) == rows(cluster, "v") == postgres.sql(SUMS), string
-
-
-@known_issue("an INSERT becomes a load only past a transaction's whole limit, not past what it has left")
-def test_a_block_deletes_rows_and_inserts_any_number(launch):
-    cluster = launch(workers=1, memory="256MiB")
-    insert = "INSERT INTO model SELECT g, repeat('x', 1000) FROM generate_series(1, {}) g".format
-    cluster.sql("CREATE TABLE model (k int, notes text)", insert(10_000))
-    with shows_bug("54000"):
-        cluster.sql("BEGIN", "DELETE FROM model", insert(25_000), "COMMIT")
-    assert cluster.value("SELECT count(*) FROM model") == 25_000

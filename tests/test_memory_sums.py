@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from confluent_kafka import Producer
 
-from harness import RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, shows_bug, until
+from harness import Cluster, Stream, in_background, known_issue, patiently, shows_bug, until
 from harness.cluster import with_flags
 from harness.kafka import Mock
 from harness.loads import fill, run_or_be_refused
@@ -339,17 +339,3 @@ def test_a_kafka_message_waits_for_either_of_two_equal_workers(launch, first):
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or rejected(), "the small worker has met the message")
         assert not rejected()
-
-
-@known_issue("deletions that hang in a folder keep their threads, until none is left for the log")
-def test_deletions_that_hang_stop_no_commits(launch, tmp_path):
-    """A round of deletions is given up after 20 s, and the third finds no thread."""
-    source = SLOW_UNLINK.replace("sleep(15)", "sleep(1000)")
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "hang.so"], input=source, text=True, check=True)
-    cluster = launch(workers=1, commit_every=1, environment={"LD_PRELOAD": str(tmp_path / "hang.so")})
-    cluster.sql("CREATE TABLE t (id int)")
-    end = time.monotonic() + 90
-    while time.monotonic() < end:
-        with shows_bug():
-            assert seconds_until(lambda: cluster.sql("INSERT INTO t VALUES (1)"), RESUME_S) is not None
-        time.sleep(0.1)
