@@ -6,11 +6,11 @@ import time
 import pyarrow as pa
 from playwright.sync_api import expect
 
-from harness import Upstream, in_background, known_issue, patiently, shows_bug, until
+from harness import Upstream, known_issue, patiently, shows_bug, until
 from harness.bucket import etcd
 from harness.loads import QUADRATIC, USUAL, hashed, stream_steadily
 from harness.staleness import PROMISE_S
-from test_watching import fetch, metrics, page
+from test_watching import metrics, page
 
 __all__ = ["page"]
 
@@ -48,18 +48,12 @@ def test_changes_that_wait_in_a_producer_set_off_the_alert(launch, page):
     until(lambda: gauge(cluster, "staleness") < PROMISE_S, "the alert ends")
 
 
-@known_issue("/metrics answers 503 while etcd is down, so the documented alert has no series")
 def test_the_alert_fires_while_the_log_is_down(stack, launch):
     log = stack.enter_context(etcd())
     cluster = launch(workers=1, meta=f"etcd://127.0.0.1:{log.port}/cluster")
-    cluster.sql("CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    until(lambda: metrics(cluster.workers[0])[("seamline_leader_reachable",)] == 1, "the alert is silent")
     log.kill()
-    in_background(cluster.sql, "INSERT INTO t VALUES (1)")
-    time.sleep(16)
-    series = metrics(cluster.workers[0]) if fetch(f"{cluster.workers[0].http}/metrics")[0] == 200 else {}
-    is_stale = series.get(("seamline_staleness_seconds",), 0) > PROMISE_S
-    with shows_bug():
-        assert is_stale or series.get(("seamline_leader_reachable",)) == 0
+    until(lambda: metrics(cluster.workers[0]) == {("seamline_leader_reachable",): 0}, "only the alert's series is left")
 
 
 @known_issue("lag_seconds starts from zero at each recovery")

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, refused, shows_bug
+from harness import refused
 
 ROWS = "SELECT * FROM t ORDER BY k"
 RELATIONS = "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind <> 'i' ORDER BY 1"

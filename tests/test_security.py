@@ -321,7 +321,7 @@ def test_nobody_logs_in_without_a_password_while_the_log_is_down(stack, launch, 
         for statement, parameters in ("SET app.name = 'stranger'", None), ("SELECT %s", ["x" * 5_000_000]):
             with refused("57P03"):
                 stranger.execute(statement, parameters)
-        assert scraping.exception().code == 503
+        assert [line for line in scraping.result() if not line.startswith(b"#")] == [b"seamline_leader_reachable 0.0\n"]
 
     def answer():
         with contextlib.suppress(psycopg.errors.CannotConnectNow):

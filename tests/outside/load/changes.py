@@ -105,6 +105,13 @@ def divider(client, number):
     time.sleep(2)
 
 
+def scrape(port):
+    """Fails unless it gets more than the one series that anyone may have while the log is down."""
+    with urllib.request.urlopen(f"http://127.0.0.1:{port + 2}/metrics", None, 5) as answer:
+        if [line for line in answer.read().splitlines() if not line.startswith(b"#")] == [b"seamline_leader_reachable 0.0"]:
+            raise PermissionError
+
+
 def doorkeeper(client, number):
     """Tries the doors without a password, with too small a role, and as a user who has been dropped."""
     user, password = f"user_{number}", USER_PASSWORD
@@ -119,7 +126,7 @@ def doorkeeper(client, number):
     client.insist("ddl", f"CREATE USER {user} PASSWORD '{password}' ROLE admin", expecting=["42710"])
     port = client.port
     tries(72, "SQL with a wrong password", psycopg.connect, url(port, user, "wrong"))
-    tries(72, "HTTP without a password", urllib.request.urlopen, f"http://127.0.0.1:{port + 2}/metrics", None, 5)
+    tries(72, "HTTP without a password", scrape, port)
     with contextlib.suppress(psycopg.Error), psycopg.connect(url(port, user, password), autocommit=True) as theirs:
         if in_block := client.random.random() < 0.3:
             theirs.execute("BEGIN READ ONLY")

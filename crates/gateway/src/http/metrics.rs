@@ -5,8 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -28,9 +29,16 @@ type Labels = Vec<(&'static str, String)>;
 
 pub(super) async fn scrape(
     State(site): State<Arc<Site>>,
-    Admitted(login): Admitted,
-) -> Result<impl IntoResponse, Refusal> {
+    admitted: Result<Admitted, Refusal>,
+) -> Result<Metrics, Refusal> {
     let (cluster, mut metrics) = (&site.gateway.cluster, Metrics(Registry::default()));
+    // No login can be checked without the latest commit, and that is just when the alert must fire. Its one series
+    // tells no more than `/ready` tells anyone.
+    if let Err((StatusCode::SERVICE_UNAVAILABLE, _)) = admitted {
+        metrics.of_leader(false);
+        return Ok(metrics);
+    }
+    let Admitted(login) = admitted?;
     metrics.of_process();
     metrics.of_caches(cluster.cache_stats());
     let (snapshot, status, costs) = tokio::join!(
@@ -42,7 +50,7 @@ pub(super) async fn scrape(
     let snapshot = snapshot.ok().and_then(Result::ok);
     snapshot.as_ref().map_or(Ok(()), |snapshot| login.principal(snapshot.catalog()).map(drop)).map_err(refusal)?;
     let status = status.ok().and_then(Result::ok).filter(|_| snapshot.is_some());
-    metrics.gauge("seamline_leader_reachable", "Whether the leader answered", u8::from(status.is_some()).into());
+    metrics.of_leader(status.is_some());
     if let Some(snapshot) = snapshot {
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
         metrics.of_costs(snapshot.catalog(), &costs);
@@ -53,14 +61,24 @@ pub(super) async fn scrape(
         metrics.of_cluster(&status);
         metrics.of_views(&status);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory");
-    Ok(([(CONTENT_TYPE, FORMAT)], text))
+    Ok(metrics)
 }
 
-struct Metrics(Registry);
+pub(super) struct Metrics(Registry);
+
+impl IntoResponse for Metrics {
+    fn into_response(self) -> Response {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.0).expect("writing to memory");
+        ([(CONTENT_TYPE, FORMAT)], text).into_response()
+    }
+}
 
 impl Metrics {
+    fn of_leader(&mut self, is_reachable: bool) {
+        self.gauge("seamline_leader_reachable", "Whether the leader answered", u8::from(is_reachable).into());
+    }
+
     fn of_process(&mut self) {
         self.0.register("seamline_connections", "Clients' open connections", COUNTERS.connections.clone());
         self.0.register("seamline_refused_passwords", "Wrong names or passwords", COUNTERS.refused_passwords.clone());
