@@ -6,7 +6,7 @@ import urllib.request
 
 import pytest
 
-from harness import until
+from harness import bucket, in_background, known_issue, shows_bug, until
 from harness.bucket import free_ports, is_listening
 from harness.processes import spawn
 
@@ -44,3 +44,18 @@ def test_another_program_keeps_its_recent_history(etcd, launch):
     call("put", value="bmV3")
     commit(launch, etcd, 300)
     assert call("range", revision=revision)["kvs"][0]["value"] == "b2xk"
+
+
+@known_issue("a commit's record grows with the views that are built, trail or fail, and can outgrow etcd")
+def test_a_commits_record_fits_etcd_however_many_views_fail(stack, launch, monkeypatch):
+    """This etcd takes a thousandth of the usual 1.5 MB."""
+    monkeypatch.setenv("ETCD_MAX_REQUEST_BYTES", "1500")
+    cluster = launch(workers=1, meta=f"etcd://127.0.0.1:{stack.enter_context(bucket.etcd()).port}/cluster")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    views = (f"CREATE MATERIALIZED VIEW v{n} AS SELECT {n + 1} / n FROM t" for n in range(400))
+    cluster.sql("BEGIN", *views, "COMMIT")
+    insert = in_background(cluster.sql, "INSERT INTO t VALUES (0)")
+    until(lambda: insert.done() or cluster.logged("too large"), "the leader has tried to commit")
+    with shows_bug():
+        assert insert.done()
+    insert.result()

@@ -132,7 +132,7 @@ impl Access {
     }
 
     /// TLS for a command that listens nowhere, and so takes a certificate for any host.
-    pub fn client_tls(&self) -> Result<Option<ClientConfig>> {
+    pub fn client_tls(&self) -> Result<Option<rustls::ClientConfig>> {
         let (Some(cert), Some(key), Some(ca)) = (&self.tls_cert, &self.tls_key, &self.tls_ca) else { return Ok(None) };
         Ok(Some(trusting(roots(ca)?).with_client_auth_cert(certificates(cert)?, private_key(key)?)?))
     }

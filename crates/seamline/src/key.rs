@@ -54,7 +54,8 @@ fn find(dir: &Path, may_create: bool, key: impl FnOnce() -> io::Result<Vec<u8>>)
         let linked = file.write_all(&key).and_then(|()| file.sync_all()).and_then(|()| fs::hard_link(&draft, &path));
         fs::remove_file(&draft)?;
         linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })?;
-        File::open(dir)?.sync_all()?;
+        // The folder may be new too.
+        dir.canonicalize()?.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
     }
     Ok(path.exists().then_some(path))
 }

@@ -46,7 +46,7 @@ use tokio::time::Instant;
 use self::damage::Unreadable;
 pub(crate) use self::damage::seal;
 use self::hangs::Hanging;
-use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic, unhedged};
+use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
 use self::throttle::Throttles;
