@@ -132,6 +132,13 @@ CORRECTED_LISTINGS = {
 }
 
 
+def corrected(query, rows):
+    """A listing of an earlier release, as it should have been. None named UTC for a view that computes in its zone."""
+    if query == "SHOW CREATE MATERIALIZED VIEW functions" and "timezone" not in rows[0][0]:
+        return [[rows[0][0].replace(" AS\n", " WITH (timezone = 'UTC') AS\n", 1)]]
+    return CORRECTED_LISTINGS.get(query, rows)
+
+
 def check_rows(cluster, stored, reference):
     """Compares all relations as they were stored, after changes to their old rows, and after a crash."""
 
@@ -143,7 +150,7 @@ def check_rows(cluster, stored, reference):
     replay(reference, stored.before_subscribing + stored.after_subscribing)
     compare(cluster, reference, stored.tables)
     for query, rows in stored.listings.items():
-        assert sorted(map(list, patiently(cluster.sql, query))) == CORRECTED_LISTINGS.get(query, rows), query
+        assert sorted(map(list, patiently(cluster.sql, query))) == corrected(query, rows), query
     change("DELETE FROM flooded WHERE id > 100")
     compare(cluster, reference, stored.views, stored.may_rebuild)
 

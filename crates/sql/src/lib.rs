@@ -23,6 +23,7 @@ mod value;
 
 pub use bind::{Context, expired_rows};
 pub use effect::Effect;
+pub use introspect::pg_catalog::dump::is_restoring;
 pub use introspect::pg_catalog::load_pg_catalog;
 pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use parse::{Control, TransactionMode};

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Catalog, Definition, Noun, Relation, View, ViewState};
+use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::{RelationId, semantics};
 
@@ -13,7 +13,7 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults), (25, keep_system_columns)];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema, and has it go
 /// on storing a value that equals its column's default.
@@ -43,6 +43,13 @@ fn declare_kafka_defaults(table: &mut Relation) {
     }
 }
 
+/// Has a plain view go on seeing the columns that the system's relations had in the first release.
+fn keep_system_columns(view: &mut Relation) {
+    if let Kind::PlainView(sql) = &mut view.kind {
+        sql.system_columns = SystemColumns::OfFirstRelease;
+    }
+}
+
 /// The first format that has views' physical plans.
 const HAS_PHYSICAL_PLANS: u32 = 25;
 
@@ -55,13 +62,14 @@ impl Catalog {
     pub fn migrated(&self, format: u32) -> Option<Self> {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
-        let unowned = self.unowned(format);
-        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() {
+        let (unowned, shortened) = (self.unowned(format), self.shortened_names());
+        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() && shortened.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
         let shared = Acl::new(Principal::BuiltIn(Role::Writer), Privileges::OF_RELATION);
         unowned.iter().for_each(|view| catalog.set_acl(view, &shared));
+        shortened.iter().for_each(|rename| catalog.apply(rename));
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
@@ -70,6 +78,20 @@ impl Catalog {
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// New names for the relations whose own are too long for SQL to spell, as `SET SCHEMA` could once make them.
+    fn shortened_names(&self) -> Vec<Definition> {
+        let is_too_long =
+            |it: &Relation| it.noun() != Noun::Function && name::split(&it.name).1.len() > name::MAX_BYTES;
+        let found = self.iter().filter(|(_, it)| is_too_long(it));
+        found.map(|(id, it)| Definition::Rename(id, self.free_name_like(id, &it.name))).collect()
+    }
+
+    /// A name that no relation has, made of the start of `stem` and an `id`.
+    fn free_name_like(&self, id: RelationId, stem: &str) -> String {
+        let mut names = (1..).map(|attempt| name::with_suffix(stem, &format!("_{attempt}_{}", id.0)));
+        names.find(|name| self.find(name).is_none()).expect("endless names")
     }
 
     /// The views from before there were owners. Any writer's cascade could drop them, so they become that role's.

@@ -8,7 +8,7 @@
 pub const PUBLIC: &str = "public";
 
 /// The most bytes of one identifier, as in PostgreSQL.
-const MAX_BYTES: usize = 63;
+pub(super) const MAX_BYTES: usize = 63;
 
 /// The catalog's name for the relation `name` of this schema.
 pub fn qualify(schema: &str, name: &str) -> String {

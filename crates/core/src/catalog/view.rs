@@ -1,6 +1,6 @@
 //! A view: its query, as written and as planned, and how far it is built.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -28,6 +28,21 @@ pub struct Sql {
     pub is_materialized: bool,
     /// The time zone of the session that wrote it, unless that was UTC.
     pub zone: Option<String>,
+    /// The columns that the system's relations showed it.
+    #[serde(default)]
+    pub system_columns: SystemColumns,
+}
+
+/// The columns that a query sees of the system's relations. Releases add to those, which must not change what a `*` means.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum SystemColumns {
+    /// These, for each relation that it names, by that one's qualified name.
+    Listed(BTreeMap<String, Vec<String>>),
+    /// Those of the first release.
+    OfFirstRelease,
+    /// Those of some release before they were listed.
+    #[default]
+    Unlisted,
 }
 
 /// A relation's name in a query.
@@ -49,6 +64,14 @@ pub struct Reference {
     pub columns: Vec<(usize, String)>,
     /// The indices of the columns that the query names, or that its plan reads. They can't be dropped, renamed or retyped.
     pub used: BTreeSet<usize>,
+}
+
+impl Reference {
+    /// Changes each of its places in the text, as when that is cut out of a statement or put into one.
+    pub fn relocate(&mut self, to: impl Fn(usize) -> usize) {
+        let ends = self.qualifiers.iter_mut().chain([&mut self.at]).flat_map(|at| [&mut at.start, &mut at.end]);
+        ends.chain(&mut self.alias_at).for_each(|byte| *byte = to(*byte));
+    }
 }
 
 /// A materialized view.

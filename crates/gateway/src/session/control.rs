@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use futures::{StreamExt, stream};
 use seamline_core::{Result, SqlState, ipc};
-use seamline_sql::{Control, Field, Type};
+use seamline_sql::{Control, Field, Type, is_restoring};
 
 use super::settings::on_or_off;
 use super::{Block, Interrupt, Response, Rows, Session};
@@ -20,6 +20,10 @@ impl Session {
         match *control {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => {
+                // A dump's script changes its user only to repeat a grant that another than the owner has made.
+                let is_grantor = name == "session_authorization"
+                    && is_restoring(|name| self.settings.get(name).ok().map(String::from));
+                let name = if is_grantor { "role" } else { name };
                 self.settings_mut().set(name, value.as_deref(), local)?;
                 if name == "role" && self.settings.role().is_some() {
                     interrupt.guard(self.check_role()).await?;

@@ -32,7 +32,7 @@ pub struct FromItem {
 
 #[derive(Clone, PartialEq)]
 pub enum ItemKind {
-    /// A relation without an alias, and its schema.
+    /// A relation without an alias, and what tells it from its namesakes: its schema, or in stored SQL its whole present name.
     Relation(String),
     /// A function that returns single values, for which its name stands too.
     Values,
@@ -81,6 +81,7 @@ impl Binder<'_> {
     /// The item of `FROM` that is written before a column or a `*`, and the index of its scope.
     pub(super) fn find_item(&mut self, written: &ObjectName) -> Result<(usize, FromItem)> {
         let (schema, name, at) = self.qualified(written)?;
+        let schema = schema.map(|schema| self.stored_qualifier(&schema, &name, at).unwrap_or(schema));
         let is_meant = |item: &&FromItem| item.name == name && (schema.is_none() || item.schema() == schema.as_ref());
         for (level, scope) in self.scopes.iter().enumerate().rev() {
             let mut items = scope.names.iter().flat_map(|name| &name.item).filter(is_meant);

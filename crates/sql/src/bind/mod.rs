@@ -11,6 +11,7 @@ mod followed;
 mod names;
 mod query;
 mod statement;
+mod stored;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,11 +24,11 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::cancel::checkpoint;
 use seamline_core::catalog::name::{PUBLIC, is_temporary, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
-use seamline_core::catalog::{Noun, Reference};
+use seamline_core::catalog::{Noun, Reference, SystemColumns};
 use seamline_core::cluster::{Command, Figures};
 use seamline_core::login::Actor;
 use seamline_core::rights::Need;
-use seamline_core::source::{EnumLabel, UpstreamTypes};
+use seamline_core::source::{EnumLabel, Secret, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use self::columns::Name;
@@ -38,8 +39,10 @@ use self::query::group::Key;
 use self::statement::copy;
 pub use self::statement::expiry::expired_rows;
 use self::statement::expiry::take_expiry;
+use self::stored::SystemRead;
 use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, locate, too_complex, unsupported};
+use crate::introspect::definition::shown_columns;
 use crate::introspect::pg_catalog::dump;
 use crate::parse::{Syntax, fold};
 use crate::read::{Field, Query};
@@ -144,7 +147,7 @@ pub struct Binder<'a> {
     /// What `now()` is, outside views.
     now: SystemTime,
     zones: Zones,
-    /// The schemas in which the names of relations are looked up. For stored SQL that is just `public`.
+    /// The schemas in which the names of relations are looked up. Stored SQL looks none up: see [`stored`].
     search_path: Vec<String>,
     /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
     pub binding: RefCell<Binding>,
@@ -169,8 +172,16 @@ pub struct Binder<'a> {
     mentioned: BTreeSet<Id>,
     /// Whether the statement is an `UPDATE` or a `DELETE` that is [joined](crate::statement::joined).
     joins_rows: bool,
-    /// The references of the stored query that is being bound again, which say what columns its relations showed it.
+    /// The references of the stored query that is being bound again, which say what its names mean.
     stored_references: Vec<Reference>,
+    /// The columns that the system's relations show that query.
+    system_columns: SystemColumns,
+    /// The system's relations that have been named so far.
+    system_reads: Vec<SystemRead>,
+    /// Whether a definition is being bound only to learn how to show it.
+    is_probing: bool,
+    /// In such a probe, the literals with times so far, by their places, each as it would be written with offsets.
+    zoned_literals: BTreeMap<Location, String>,
     /// The types of the followed tables that the statement reads, as far as it is bound.
     followed: Vec<&'a UpstreamTypes>,
     /// The columns whose text is known to be in the `C` collation.
@@ -186,6 +197,8 @@ struct Cte {
     name: String,
     table: Table,
     is_read: bool,
+    /// Whether it is `NOT MATERIALIZED`. If it only lists a table's columns, it then has that table's key.
+    is_inlined: bool,
 }
 
 #[derive(Clone, Default)]
@@ -253,6 +266,10 @@ impl<'a> Binder<'a> {
             mentioned: BTreeSet::new(),
             joins_rows: false,
             stored_references: Vec::new(),
+            system_columns: SystemColumns::Listed(BTreeMap::new()),
+            system_reads: Vec::new(),
+            is_probing: false,
+            zoned_literals: BTreeMap::new(),
             followed: Vec::new(),
             in_c: Default::default(),
             enum_labels: BTreeSet::new(),
@@ -265,6 +282,11 @@ impl<'a> Binder<'a> {
     }
 
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
+        if matches!(syntax, Syntax::CreateTable { .. } | Syntax::CreateView(_) | Syntax::CreateFunction(_))
+            && dump::is_restoring(self.context.setting)
+        {
+            self.zones = Zones::default();
+        }
         Ok(match syntax {
             Syntax::Control(_) => return Err(SqlState::INTERNAL.error("this statement is for the session")),
             Syntax::Command(command) => Statement::Command(Command::clone(command)),
@@ -309,12 +331,21 @@ impl<'a> Binder<'a> {
                 Statement::Declare { name: name.clone(), hold: *hold, rows: Box::new(self.statement(rows)?) }
             }
             Syntax::Verify(name) => Statement::Verify(self.verify(name)?),
+            Syntax::CreateTable { name, source, .. }
+                if let [retention @ .., (option, table)] = &source[..]
+                    && option == dump::REJECTS_OF =>
+            {
+                Statement::Command(self.restore_rejects(&table.0, name, retention.to_vec())?)
+            }
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let mut relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
                     let kind = Kind::Table { key: Vec::new() };
                     Relation::new(self.new_name(name)?, Vec::new(), kind)
                 } else {
-                    self.create_table(name, columns, constraints)?
+                    let is_postgres = |(option, it): &(String, Secret)| {
+                        option == "connector" && it.0.eq_ignore_ascii_case("postgres")
+                    };
+                    self.create_table(name, columns, constraints, source.iter().any(is_postgres))?
                 };
                 let mut options = source.clone();
                 relation.expiry = take_expiry(&relation, &mut options, &self.zones)?;
@@ -366,7 +397,7 @@ impl<'a> Binder<'a> {
                 let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
                 Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
             }
-            Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?.1)?),
+            Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?)?),
             Syntax::ShowCreateFunction(name) => Statement::Query(self.show_create(self.existing_function(name)?)?),
             Syntax::CreateFunction(function) => Statement::Command(self.create_function(function)?),
             Syntax::DropFunction { name, parameters, if_exists, cascade } => {
@@ -511,7 +542,7 @@ impl<'a> Binder<'a> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
-        (binder.now_parameter, binder.is_stored) = (self.now_parameter, true);
+        (binder.now_parameter, binder.is_stored, binder.is_probing) = (self.now_parameter, true, self.is_probing);
         binder.followed.clone_from(&self.followed);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());
@@ -559,9 +590,4 @@ fn bounded_value(value: Value) -> Result<Value> {
     let size = if let Value::Typed(scalar) = &value { scalar.size() } else { 0 };
     checkpoint(size.min(MAX_COUNTED_STEPS) * PLANNING_STEP_WORK);
     if size > MAX_CALLS { Err(too_complex()) } else { Ok(value) }
-}
-
-/// The columns of a relation that a new query sees, each with its index.
-fn shown_columns(relation: &Relation) -> Vec<(usize, String)> {
-    relation.visible().into_iter().map(|index| (index, relation.columns[index].name.clone())).collect()
 }

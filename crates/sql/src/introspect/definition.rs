@@ -1,16 +1,20 @@
 //! Definitions as SQL again, for `SHOW CREATE` and `pg_catalog`.
+//!
+//! These texts are only shown. A stored definition is bound as it was written, so no slip here can change what it reads.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::ast::SetExpr;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
-use seamline_core::catalog::{Column, Expiry, Kind, Noun, Reference, Relation, Sql};
+use seamline_core::catalog::{Column, Expiry, Noun, Reference, Relation, Sql};
 use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
 
-use crate::parse::{fold, offset, quote, quote_qualified, quote_relation, quote_string, tokenize};
+use crate::parse::{
+    Edits, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
+};
 use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
@@ -18,64 +22,84 @@ pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) ->
     Vec::from_iter(indices.into_iter().map(|index| quote(&relation.columns[index].name))).join(", ")
 }
 
-/// A view's query, with the names that its relations have now. A name without a schema is in `public`.
-pub fn query(sql: &Sql, catalog: &Catalog) -> String {
-    with_names(sql, catalog, &BTreeMap::new(), false)
+/// How stored SQL must be changed to keep its meaning when it is run again, beyond the names of its relations.
+#[derive(Default)]
+pub struct Rewrite {
+    /// Whether it is to need no search path.
+    pub names_public: bool,
+    /// Whether a `WITH` query stands in for each relation whose columns have changed, with the columns that it had.
+    pub has_stand_ins: bool,
+    /// Any other changes.
+    pub edits: Edits,
 }
 
-/// The same as users are shown it, so that it still has its meaning when it is run. Where a change of a relation's columns
-/// would alter that, a `WITH` query stands in for the relation, with the columns that it had. If it `names_public`, it needs no search path.
-pub fn standalone_query(sql: &Sql, catalog: &Catalog, names_public: bool) -> String {
+/// A view's query or a function's body, with the names that its relations have now.
+pub fn query(sql: &Sql, catalog: &Catalog, Rewrite { names_public, has_stand_ins, mut edits }: Rewrite) -> String {
     let (mut stand_ins, mut definitions) = (BTreeMap::new(), Vec::new());
-    for reference in sql.references.iter().filter(|it| !it.is_literal) {
+    for reference in sql.references.iter().filter(|_| has_stand_ins) {
         let relation = catalog.get(reference.relation).filter(|_| !stand_ins.contains_key(&reference.relation));
-        let Some(relation) = relation.filter(|now| may_bind_otherwise(&sql.text, reference, now)) else { continue };
-        let visible = relation.visible();
-        let column = |(index, then): &(usize, String)| match &relation.columns[*index].name {
-            _ if !visible.contains(index) => format!("NULL AS {}", quote(then)),
-            now if now != then => format!("{} AS {}", quote(now), quote(then)),
-            now => quote(now),
-        };
-        let (name, columns) =
-            (quote(&unused_name(sql, reference)), Vec::from_iter(reference.columns.iter().map(column)));
-        definitions.push(format!("{name} AS (SELECT {} FROM {})", columns.join(", "), quote_qualified(&relation.name)));
+        let Some(relation) = relation.filter(|now| has_other_columns(reference, now)) else { continue };
+        let name = quote(&unused_name(sql, reference));
+        definitions.push(format!("{name} AS {}", stand_in(sql, reference, relation)));
         stand_ins.insert(reference.relation, name);
     }
-    let (text, definitions) = (with_names(sql, catalog, &stand_ins, names_public), definitions.join(", "));
-    match text.split_at_checked("WITH".len()) {
-        _ if stand_ins.is_empty() => text,
-        Some((first, rest)) if first.eq_ignore_ascii_case("WITH") => {
-            match &tokenize(&text).expect("it has been parsed")[1] {
-                second if matches!(&second.token, Token::Word(word) if word.keyword == Keyword::RECURSIVE) => {
-                    format!("WITH RECURSIVE {definitions},{}", &text[offset(&text, second.span.end)..])
-                }
-                _ => format!("WITH {definitions},{rest}"),
-            }
+    rename(sql, catalog, &stand_ins, names_public, &mut edits);
+    if !definitions.is_empty() {
+        match first_with_query(&sql.text) {
+            Some(at) => edits.replace(&(at..at), format!("{}, ", definitions.join(", "))),
+            None => edits.replace(&(0..0), format!("WITH {}\n", definitions.join(", "))),
         }
-        _ => format!("WITH {definitions}\n{text}"),
+    }
+    print(&sql.text, edits)
+}
+
+/// Whether a relation as it is `now` shows other columns than it did `then`.
+pub fn has_other_columns(then: &Reference, now: &Relation) -> bool {
+    !then.is_literal && then.columns != shown_columns(now)
+}
+
+/// The columns of a relation that a new query sees, each with its index.
+pub fn shown_columns(relation: &Relation) -> Vec<(usize, String)> {
+    relation.visible().into_iter().map(|index| (index, relation.columns[index].name.clone())).collect()
+}
+
+/// What follows `AS` in a `WITH` query that shows a relation with the columns that it had `then`.
+fn stand_in(sql: &Sql, then: &Reference, relation: &Relation) -> String {
+    let visible = relation.visible();
+    let column = |(index, then): &(usize, String)| match &relation.columns[*index].name {
+        _ if !visible.contains(index) => format!("NULL AS {}", quote(then)),
+        now if now != then => format!("{} AS {}", quote(now), quote(then)),
+        now => quote(now),
+    };
+    // Only this kind of `WITH` query keeps its table's key, on which a `GROUP BY` may rely.
+    let keeps_key = !relation.key().is_empty() && sql.text.to_ascii_lowercase().contains("group");
+    format!(
+        "{}(SELECT {} FROM {})",
+        if keeps_key { "NOT MATERIALIZED " } else { "" },
+        Vec::from_iter(then.columns.iter().map(column)).join(", "),
+        quote_qualified(&relation.name)
+    )
+}
+
+/// The byte at which the first of a query's own `WITH` queries starts. Parentheses around the whole query don't count.
+fn first_with_query(text: &str) -> Option<usize> {
+    let mut query = reparse(text, |parser| parser.parse_query()).ok()?;
+    loop {
+        match (query.with, *query.body) {
+            (Some(with), _) => return Some(offset(text, with.cte_tables[0].alias.name.span.start)),
+            (None, SetExpr::Query(inner)) => query = inner,
+            (None, _) => return None,
+        }
     }
 }
 
-/// Whether a query's `text` may mean other columns of a relation as it is `now` than it did: by a `*`, a `NATURAL` join, a list
-/// of aliases, or a bare name that the relation has gained.
-fn may_bind_otherwise(text: &str, then: &Reference, now: &Relation) -> bool {
-    let columns = Vec::from_iter(now.visible().into_iter().map(|index| (index, now.columns[index].name.clone())));
-    if columns == then.columns {
-        return false;
-    }
-    let is_gained = |name: String| columns.iter().any(|it| it.1 == name && !then.columns.contains(it));
-    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
-    let has_moved = !columns.starts_with(&then.columns);
-    let tokens = tokenize(&format!("({text}\n)")).expect("it has been parsed");
-    tokens.windows(3).any(|three| match [0, 1, 2].map(|place| &three[place].token) {
-        [_, Token::Mul, next] => *next == Token::Comma || is(next, Keyword::FROM),
-        [_, word, _] if is(word, Keyword::NATURAL) || is(word, Keyword::TABLE) => true,
-        [before, Token::Word(_), Token::LParen] => {
-            has_moved
-                && (is(before, Keyword::AS) || *before == Token::RParen || spelling(before) == Some(then.name.clone()))
-        }
-        [before, word, _] => *before != Token::Period && spelling(word).is_some_and(is_gained),
-    })
+/// The expression of a column's `DEFAULT`.
+pub fn default(column: &Column) -> Option<String> {
+    column.default.as_ref().map(|text| print(text, Edits::default()))
+}
+
+fn default_clause(column: &Column) -> String {
+    default(column).map(|default| format!(" DEFAULT {default}")).unwrap_or_default()
 }
 
 /// The name that a token stands for, if it is a word.
@@ -89,10 +113,15 @@ fn written_schema(name: &str) -> Option<String> {
     tokens.iter().filter_map(|it| spelling(&it.token)).nth_back(1)
 }
 
-/// A view's query, with the names of its relations' `stand_ins`, or else their own.
-fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, String>, names_public: bool) -> String {
-    let mut edits = BTreeMap::new();
-    let mut edit = |at: &Range<usize>, text: String| edits.insert(at.start, (at.end, text));
+/// Adds the `edits` that give a query the names of its relations' `stand_ins`, or else their own.
+fn rename(
+    sql: &Sql,
+    catalog: &Catalog,
+    stand_ins: &BTreeMap<RelationId, String>,
+    names_public: bool,
+    edits: &mut Edits,
+) {
+    let mut edit = |at: &Range<usize>, text: String| edits.replace(at, text);
     for reference in &sql.references {
         let Some(now) = catalog.get(reference.relation).map(|relation| &relation.name) else { continue };
         // With its schema, so that no `WITH` query can hide it.
@@ -108,27 +137,16 @@ fn with_names(sql: &Sql, catalog: &Catalog, stand_ins: &BTreeMap<RelationId, Str
             let alias = quote(&alias(sql, reference));
             edit(&reference.at, qualified);
             edit(&(at..at), format!(" AS {alias}"));
-            reference.qualifiers.iter().for_each(|at| _ = edit(at, alias.clone()));
+            reference.qualifiers.iter().for_each(|at| edit(at, alias.clone()));
         } else {
             let schema = split(now).0;
             let has_moved = |at: &Range<usize>| written_schema(&sql.text[at.clone()]).is_some_and(|it| it != schema);
-            reference.qualifiers.iter().filter(|at| has_moved(at)).for_each(|at| _ = edit(at, qualified.clone()));
+            reference.qualifiers.iter().filter(|at| has_moved(at)).for_each(|at| edit(at, qualified.clone()));
             if is_renamed || names_public || schema != PUBLIC || has_moved(&reference.at) {
                 edit(&reference.at, qualified);
             }
         }
     }
-    let mut text = sql.text.clone();
-    edits.into_iter().rev().for_each(|(start, (end, new))| splice(&mut text, start..end, &new));
-    text
-}
-
-/// Puts `words` in the place of some bytes of a text, apart from any word that touches those.
-fn splice(text: &mut String, at: Range<usize>, words: &str) {
-    let is_of_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"');
-    let before = if text[..at.start].ends_with(is_of_word) && !words.starts_with(' ') { " " } else { "" };
-    let after = if text[at.end..].starts_with(is_of_word) { " " } else { "" };
-    text.replace_range(at, &format!("{before}{words}{after}"));
 }
 
 /// What a query calls a relation that has been renamed. That is its old name, unless only a schema told it from another.
@@ -161,20 +179,34 @@ pub fn included(index: &Index, on: &Relation) -> String {
     if has_all { String::new() } else { format!(" INCLUDE ({included})") }
 }
 
-/// The statement that would create it again, but for any secrets. It names the time zones of a view or a retention, unless both
-/// that and the session that asks are in UTC.
+/// The statement that would create a function again, given what follows its parameters.
+pub fn function_statement(function: &Relation, body: &str) -> String {
+    let name = quote_relation(&function.name[..function.name.len() - "()".len()]);
+    format!("CREATE FUNCTION {name}({}) {body}", parameters(function))
+}
+
+/// The list of a function's parameters.
+pub fn parameters(function: &Relation) -> String {
+    let parameter = |it: &Column| {
+        let name = if it.name.is_empty() { String::new() } else { quote(&it.name) + " " };
+        name + &it.sql_type + &default_clause(it)
+    };
+    Vec::from_iter(function.columns.iter().map(parameter)).join(", ")
+}
+
+/// The statement that would create a view again, given its query, and its time zone if that is to be named.
+pub fn view_statement(view: &Relation, query: &str, zone: Option<&str>) -> String {
+    let (noun, name) = (view.noun().to_string().to_uppercase(), quote_relation(&view.name));
+    let with = zone.map(|zone| format!(" WITH (timezone = {})", quote_string(zone))).unwrap_or_default();
+    format!("CREATE {noun} {name} ({}){with} AS\n{query}", columns(view, view.visible()))
+}
+
+/// The statement that would create a table, an index or a sink again, but for any secrets. It names the time zones of a retention,
+/// unless both that and the session that asks are in UTC.
 pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
     let zone_option = |name: &str, zone: Option<&str>| {
         zone.or((!is_in_utc).then_some("UTC")).map(|zone| format!("{name} = {}", quote_string(zone)))
     };
-    if let Some(sql) = relation.sql().filter(|_| relation.noun() == Noun::Function) {
-        let parameters = relation.columns.iter().map(|it| {
-            let name = if it.name.is_empty() { String::new() } else { quote(&it.name) + " " };
-            name + &it.sql_type + &it.default.as_ref().map(|default| format!(" DEFAULT {default}")).unwrap_or_default()
-        });
-        let name = quote_relation(&relation.name[..relation.name.len() - "()".len()]);
-        return format!("CREATE FUNCTION {name}({}) {}", Vec::from_iter(parameters).join(", "), query(sql, catalog));
-    }
     // An index is in the schema of what it is on.
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
@@ -189,19 +221,10 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     if let Some((sink, from)) = relation.sink.as_ref().zip(relation.needs().next().and_then(|id| catalog.get(id))) {
         return format!("{start} FROM {} WITH ({sink})", quote_relation(&from.name));
     }
-    let Kind::Table { key } = &relation.kind else {
-        let sql = relation.sql().expect("a view");
-        let with =
-            zone_option("timezone", sql.zone.as_deref()).map(|zone| format!(" WITH ({zone})")).unwrap_or_default();
-        return format!(
-            "{start} ({}){with} AS\n{}",
-            columns(relation, relation.visible()),
-            standalone_query(sql, catalog, false)
-        );
-    };
+    let key = relation.key();
     let lines = relation.visible().into_iter().map(|index| {
         let column = &relation.columns[index];
-        let default = column.default.as_ref().map(|default| format!(" DEFAULT {default}")).unwrap_or_default();
+        let default = default_clause(column);
         format!(
             "{} {}{default}{}",
             quote(&column.name),
@@ -217,7 +240,7 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
         let zone = zone_option("retention_timezone", zones.as_deref())
             .filter(|_| zones.is_some() || !Type::of(column).has_zone());
         let zone = zone.map(|zone| format!(", {zone}")).unwrap_or_default();
-        format!("retention = '{after}', retention_column = '{}'{zone}", column.name.replace('\'', "''"))
+        format!("retention = {}, retention_column = {}{zone}", quote_string(after), quote_string(&column.name))
     });
     let options = Vec::from_iter(relation.source.iter().map(|source| source.to_string()).chain(expiry)).join(", ");
     let source = if options.is_empty() { options } else { format!(" WITH ({options})") };

@@ -1,6 +1,7 @@
 //! `CREATE`, `ALTER` and `DROP` of tables, views and indexes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use datafusion::sql::sqlparser::ast::{
     ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
@@ -106,10 +107,15 @@ impl Reader<'_> {
         }
     }
 
-    /// The text of the tokens that have been read, from the one at this index on. Some may have been reordered.
+    /// The text of the tokens that have been read, from the one at this index on.
     pub(super) fn text_from(&self, first: usize) -> &str {
+        &self.text[self.bytes_from(first)]
+    }
+
+    /// Where that text is. Some tokens may have been reordered, so the last one needn't end it.
+    fn bytes_from(&self, first: usize) -> Range<usize> {
         let span = Span::union_iter((first..self.parser.index()).map(|index| self.parser.token_at(index).span));
-        &self.text[offset(self.text, span.start)..offset(self.text, span.end)]
+        offset(self.text, span.start)..offset(self.text, span.end)
     }
 
     pub(super) fn create_sink(&mut self) -> Result<Syntax> {
@@ -166,9 +172,8 @@ impl Reader<'_> {
             }
             return Err(self.unexpected());
         }
-        let start = offset(self.text, self.parser.peek_token_ref().span.start);
-        let query = self.with(Parser::parse_query)?;
-        let at = start..offset(self.text, self.parser.get_current_token().span.end);
+        let first = self.parser.index();
+        let (query, at) = (self.with(Parser::parse_query)?, self.bytes_from(first));
         // `pg_dump` writes this, and leaves the rows to a `REFRESH`. Here a view needs none.
         if !(noun == Noun::MaterializedView && self.eat("with no data")) {
             self.with_data()?;

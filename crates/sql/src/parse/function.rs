@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
-use super::{NewColumn, Reader, Syntax};
+use super::{NewColumn, Reader, Syntax, reparse};
 use crate::error::{INVALID_FUNCTION_DEFINITION, refuse};
 
 /// What PostgreSQL's planner is told of a function. Here the body takes the place of each call, and so speaks for itself.
@@ -19,6 +19,9 @@ const HINTS: [&str; 8] = [
     "called on null input",
     "security invoker",
 ];
+
+/// What precedes the expression in a [stored definition](NewFunction::definition).
+pub const RETURN: &str = "\nRETURN ";
 
 pub struct NewFunction {
     pub name: ObjectName,
@@ -54,7 +57,7 @@ impl Reader<'_> {
         let (name, parameters) = (self.name()?, self.function_parameters()?.ok_or_else(|| self.unexpected())?);
         let FunctionBody { returns, is_strict, text, is_quoted, .. } = self.function_body()?;
         let definition =
-            format!("RETURNS {returns} LANGUAGE sql{}\nRETURN {text}", if is_strict { " STRICT" } else { "" });
+            format!("RETURNS {returns} LANGUAGE sql{}{RETURN}{text}", if is_strict { " STRICT" } else { "" });
         Ok(Syntax::CreateFunction(NewFunction { name, replace, parameters, definition, is_quoted }))
     }
 
@@ -101,6 +104,9 @@ impl Reader<'_> {
             return Err(INVALID_FUNCTION_DEFINITION.error("function result type must be specified"));
         }
         let (returns, mut is_strict, mut quoted) = (self.with(Parser::parse_data_type)?, false, None);
+        // The type is stored as it prints, which is without the quotes of its modifiers.
+        let printed = reparse(&returns.to_string(), |parser| parser.parse_data_type());
+        refuse([(printed.as_ref() != Ok(&returns), &format!("type {returns}"))])?;
         while !self.at_end() {
             if self.eat("return") {
                 let (expr, text) = self.written_expr()?;

@@ -11,6 +11,7 @@ mod dialect;
 mod explain;
 mod function;
 mod grammar;
+mod print;
 mod quote;
 mod schema;
 mod spelling;
@@ -23,7 +24,7 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use seamline_core::access::{Granted, RoleName};
 use seamline_core::cancel::{Cancel, checkpoint};
 use seamline_core::catalog::Noun;
@@ -33,7 +34,8 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::function::{FunctionBody, NewFunction};
+pub use self::function::{FunctionBody, NewFunction, RETURN};
+pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
@@ -254,7 +256,7 @@ pub fn end_of_call(text: &str, within: usize) -> usize {
 
 /// The statements in a text, each with its command tag.
 pub fn statements(text: &str) -> Result<Vec<(&'static str, Syntax)>> {
-    let (mut reader, mut statements) = (Reader::new(text)?, Vec::new());
+    let (mut reader, mut statements) = (Reader::of(text, tokens::of_client(text)?), Vec::new());
     loop {
         while reader.parser.consume_token(&Token::SemiColon) {}
         if reader.at_end() {
@@ -286,8 +288,11 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Result<Self> {
-        let tokens = tokenize(text)?;
-        Ok(Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text })
+        Ok(Self::of(text, tokenize(text)?))
+    }
+
+    fn of(text: &'a str, tokens: Vec<TokenWithSpan>) -> Self {
+        Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text }
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {

@@ -48,6 +48,20 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
+/// The tokens of a client's text. In PostgreSQL `$1` starts a parameter and never a quote, but stored text may have such quotes.
+pub fn of_client(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let tokens = tokenize(text)?;
+    for TokenWithSpan { token, span } in &tokens {
+        if let Token::DollarQuotedString(string) = token
+            && let Some(tag) = string.tag.as_ref().filter(|tag| tag.starts_with(|c: char| c.is_ascii_digit()))
+        {
+            let error = SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"${tag}$\""));
+            return Err(locate(error, text, span.start));
+        }
+    }
+    Ok(tokens)
+}
+
 /// Makes one token of a string and its continuations on later lines.
 fn join_strings(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut joined: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::DataType;
 use seamline_core::{Catalog, Error, Result, SqlState};
 
 use super::coerce::sql_type;
-use super::signature::Signature;
+use super::signature::{Body, Signature};
 use crate::bind::Binder;
 use crate::bind::Table;
 use crate::bind::names::lookup_path;
@@ -19,7 +19,7 @@ use crate::value::{Object, Type, array};
 const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
     WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) \
     WHEN b >= 4 AND a = 1042 THEN format('character(%s)', b - 4) WHEN b = -1 AND a = 1042 THEN 'bpchar' \
-    WHEN b = -1 AND a = 1014 THEN 'bpchar[]' \
+    WHEN b = -1 AND a = 1014 THEN 'bpchar[]' WHEN b < -1 AND a = 25 THEN format('upstream_other(%s)', -b) \
     WHEN b >= 0 AND a IN (1083, 1114, 1184) THEN regexp_replace(a::regtype::text, ' ', format('(%s) ', b)) \
     ELSE a::regtype::text END";
 const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
@@ -49,7 +49,8 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "pg_get_constraintdef" => or_pretty(names::constraint_definition, "pg_get_constraintdef(a)"),
         "pg_get_viewdef" => {
             let by_name = sql(&[&[Text], &[Text, Boolean]], "pg_get_viewdef(a::regclass)");
-            [or_pretty(names::view_definition, "pg_get_viewdef(a)"), by_name].into_iter().flatten().collect()
+            let by_oid = Signature { body: Body::ViewDefinition, ..Signature::missing(&[OID]) };
+            [vec![by_oid], sql(&[&[OID, Boolean]], "pg_get_viewdef(a)"), by_name].into_iter().flatten().collect()
         }
         "pg_get_indexdef" => vec![
             Signature::lookup(&[OID, Int, Boolean], Text, names::index_definition),
@@ -150,11 +151,20 @@ impl Binder<'_> {
         }
     }
 
-    /// The query of the view with this constant OID, for `pg_dump`.
-    pub(in crate::bind) fn dumped_view(&mut self, oid: Scalar) -> Option<String> {
-        let value = oid.columns().is_empty().then(|| oid.constant().ok())??;
-        let view = names::relation(self.context.catalog, oid.ty.to_text(&value, 0)?.parse().ok()?)?;
-        Some(self.dumped_query(view, view.sql()?))
+    /// `pg_get_viewdef`.
+    pub(super) fn view_definition(&self, oid: Scalar) -> Result<Scalar> {
+        if self.is_probing {
+            return Ok(oid.cast(Type::Text));
+        }
+        let value = oid.columns().is_empty().then(|| oid.constant().ok()).flatten();
+        let number = value.and_then(|value| oid.ty.to_text(&value, 0)?.parse().ok()).filter(|_| self.is_dumping());
+        if let Some((id, view)) = number.and_then(|oid| names::relation(self.context.catalog, oid))
+            && let Some(sql) = view.sql()
+        {
+            return Ok(Scalar::literal(Type::Text, self.dumped_query(id, view, sql)));
+        }
+        let definition = |id, view: &_, sql: &_| format!(" {};", self.shown_query(id, view, sql, false));
+        self.lookup(vec![oid], |catalog, _| names::view_definition(catalog, definition))
     }
 
     /// A query's result with names in place of such OIDs. Only the binder knows the catalog, so they leave as text.

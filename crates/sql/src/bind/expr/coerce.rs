@@ -6,6 +6,7 @@ use seamline_core::Result;
 
 use crate::bind::Binder;
 use crate::error::{CANNOT_COERCE, TYPE_MISMATCH, UNDEFINED_FUNCTION, unsupported};
+use crate::parse::quote_qualified;
 use crate::scalar::{Function, Scalar, Strings};
 use crate::value::{Foreign, Object, Type};
 
@@ -194,11 +195,15 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
 
 impl Binder<'_> {
     /// Converts to a type that the caller has found fit.
-    pub(in crate::bind) fn convert(&mut self, value: Value, to: Type) -> Result<Scalar> {
+    pub(in crate::bind) fn convert(&mut self, mut value: Value, to: Type) -> Result<Scalar> {
+        self.note_zoned_literal(&value, to);
         match (value.ty(), to) {
             (None | Some(Type::Text | Type::Varchar(_) | Type::Name), Type::Oid(kind)) if kind != Object::Any => {
-                if let (Value::Quoted(name, at), Object::Relation) = (&value, kind) {
+                if let (Value::Quoted(name, at), Object::Relation) = (&mut value, kind) {
                     self.refer_by_string(name, *at)?;
+                    if let Some((_, relation)) = self.stored_literal_at(*at) {
+                        *name = quote_qualified(&relation.name);
+                    }
                 }
                 let name = self.convert(value, Type::Text)?;
                 return self.object(kind, name);

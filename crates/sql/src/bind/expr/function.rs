@@ -56,6 +56,7 @@ impl Binder<'_> {
         let ((schema, name, at), is_users) = (self.qualified(written)?, self.is_users_function(written)?);
         Ok((
             schema
+                .or_else(|| is_users.then(|| "public".into()))
                 .filter(|schema| is_users || schema != "pg_catalog" && schema != "public")
                 .map_or(name.clone(), |schema| format!("{schema}.{name}")),
             at,
@@ -258,12 +259,6 @@ impl Binder<'_> {
                 Err(unsupported(format!("{name}(), other than as a whole item of a query's outermost select list,")))
             }
             _ if is_of_catalog(name) && self.in_view => Err(unmaintainable("a function of the catalog")),
-            ("pg_get_viewdef", [oid])
-                if self.is_dumping()
-                    && let Some(text) = self.dumped_view(oid.clone().settle()) =>
-            {
-                Ok(Scalar::literal(Type::Text, text))
-            }
             ("has_column_privilege", [role @ .., object, _, privileges]) if role.len() <= 1 => {
                 self.inquire(Inquiry::Relation, role.first(), object, privileges)
             }

@@ -140,6 +140,10 @@ impl Binder<'_> {
                 let arguments = self.converted(arguments, &signature)?;
                 return self.substitute_in(self.zones.clone(), text, arguments);
             }
+            Body::ViewDefinition => {
+                let oid = self.converted(arguments, &signature)?.remove(0);
+                return self.view_definition(oid);
+            }
             Body::Lookup(entries) => {
                 let arguments = self.converted(arguments, &signature)?;
                 return Ok(self.lookup(arguments, entries)?.cast(signature.gives));

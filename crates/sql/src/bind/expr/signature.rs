@@ -25,6 +25,8 @@ pub enum Body {
     InZone(&'static str),
     /// All its arguments and results, given the catalog and the search path.
     Lookup(fn(&Catalog, &[String]) -> Entries),
+    /// `pg_get_viewdef`, which has to bind the views that it shows.
+    ViewDefinition,
     /// One of PostgreSQL's that we lack, and that must not be mistaken for a neighbour.
     Missing,
 }

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::ast::Value::SingleQuotedString;
 use seamline_core::{Result, SqlState};
 
-use super::{sql_type, unnest};
+use super::{Value, sql_type, unnest};
 use crate::bind::Binder;
 use crate::parse::{quote_string, reparse};
 use crate::scalar::{Arrays, Calendar, Function, Local, Scalar, Templates};
@@ -62,6 +62,14 @@ impl Binder<'_> {
             return Err(refusal("a DEFAULT that computes with a time without an offset", name));
         }
         Ok(value)
+    }
+
+    /// Notes, in a probe, a literal with times that is read as this type, and how to write it with their offsets.
+    pub(super) fn note_zoned_literal(&mut self, value: &Value, ty: Type) {
+        if let (Value::Quoted(text, at), true) = (value, self.is_probing && ty.has_zone()) {
+            let written = self.parse_literal(ty, text).ok().and_then(|value| ty.to_text(&value, 0));
+            self.zoned_literals.extend(written.filter(|written| written != text).map(|written| (*at, written)));
+        }
     }
 
     /// The part of a cast that depends on the zone. What is left of it doesn't.

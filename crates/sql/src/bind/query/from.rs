@@ -16,9 +16,9 @@ use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, bounded, shown_columns};
 use crate::error::{AMBIGUOUS_COLUMN, refuse, unsupported};
-use crate::introspect::pg_catalog::{self, CatalogTable};
+use crate::introspect::pg_catalog::{self, CatalogTable, is_catalogs};
 use crate::introspect::system::SystemView;
-use crate::parse::fold;
+use crate::parse::{fold, quote_qualified};
 use crate::rel::{JoinKind, Rel, Source, rejects_nulls};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::Type;
@@ -227,6 +227,7 @@ impl Binder<'_> {
         let (schema, name, _) = self.qualified(written)?;
         let schema = match schema {
             None if self.ctes.iter().any(|cte| cte.name == name) => return Ok(FromItem::alias(name)),
+            _ if let Some((_, relation)) = self.stored_relation(written)? => quote_qualified(&relation.name),
             None if !is_catalogs(&name) => split(&self.own_name(written)?).0.into(),
             schema => schema.unwrap_or("pg_catalog".into()),
         };
@@ -239,22 +240,28 @@ impl Binder<'_> {
             // Each reference computes it anew.
             let is_reread = std::mem::replace(&mut cte.is_read, true);
             refuse([(is_reread && cte.table.rel.is_volatile(), "random() in a WITH query that is read twice")])?;
+            let key = key_columns(&cte.table).filter(|_| cte.is_inlined);
             let Table { rel, columns } = cte.table.clone();
-            return self.table(
-                rel,
-                columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),
-            );
+            let values = columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into()));
+            let table = self.table(rel, values.collect())?;
+            self.note_key(&table, &key.unwrap_or_default());
+            return Ok(table);
         }
-        // The catalog comes first, so that no new relation changes what a stored query means.
-        let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs(&name));
-        match (schema.as_deref(), found.and_then(|name| self.context.catalog.find(&name))) {
+        let found = if self.is_stored {
+            self.stored_relation(written)?
+        } else {
+            // As in PostgreSQL, `pg_catalog` comes before the search path.
+            let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs(&name));
+            found.and_then(|name| self.context.catalog.find(&name))
+        };
+        match (schema.as_deref(), found) {
             (_, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
             (_, Some((_, relation))) if relation.noun() == Noun::Function => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a function"))))
             }
-            (None, Some((_, relation))) if relation.sink.is_some() => {
+            (_, Some((_, relation))) if relation.sink.is_some() && !self.is_stored => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a sink"))))
             }
             (_, Some((id, relation))) => {
@@ -271,12 +278,7 @@ impl Binder<'_> {
                     self.retyped(table, relation)?
                 };
                 self.refer(id, relation, written, has_alias, table.vars());
-                if let Kind::Table { key } = &relation.kind
-                    && !key.is_empty()
-                {
-                    let vars = table.vars();
-                    self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
-                }
+                self.note_key(&table, relation.key());
                 let stored = self.stored_references.iter().find(|it| it.relation == id);
                 let shown = stored.map_or_else(|| shown_columns(relation), |it| it.columns.clone());
                 let columns = shown.into_iter().map(|(index, name)| Output { name, ..table.columns[index].clone() });
@@ -284,14 +286,16 @@ impl Binder<'_> {
             }
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
                 let table = if self.is_dumping() { table.dumped() } else { table };
-                Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))
+                let table = self.scan(Source::Catalog(table), table.columns.iter().copied());
+                self.system_relation(table, written, has_alias)
             }
             _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
-                self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)
+                let table = self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)?;
+                self.system_relation(table, written, has_alias)
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
                 let table = self.scan(Source::System(view), view.columns().iter().copied());
-                match view {
+                let table = match view {
                     SystemView::Sessions => self.without_others_queries(table),
                     SystemView::Views | SystemView::Sinks => self.without_others_values(table, "name", &["error"]),
                     SystemView::Sources => {
@@ -299,12 +303,21 @@ impl Binder<'_> {
                     }
                     SystemView::BackfillPartitions => self.without_others_values(table, "upstream", &["scan_position"]),
                     _ => Ok(table),
-                }
+                }?;
+                self.system_relation(table, written, has_alias)
             }
             _ => {
                 let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
                 Err(self.at(at, SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))))
             }
+        }
+    }
+
+    /// Notes that the columns at these places, if any, are the primary key of an item.
+    fn note_key(&mut self, table: &Table, key: &[usize]) {
+        if !key.is_empty() {
+            let vars = table.vars();
+            self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
         }
     }
 
@@ -383,9 +396,16 @@ impl Binder<'_> {
     }
 }
 
-/// Whether `pg_catalog` has a relation with this name.
-fn is_catalogs(name: &str) -> bool {
-    CatalogTable::named(name).is_some() || pg_catalog::view("pg_catalog", name).is_some()
+/// The places of a table's primary key among the outputs of a query that does nothing but list columns of that table.
+fn key_columns(query: &Table) -> Option<Vec<usize>> {
+    let Rel::Project(input, values) = &query.rel else { return None };
+    let Rel::Scan(Source::Relation(_, table), scanned) = &**input else { return None };
+    let place = |&column: &usize| {
+        let stored = Scalar::from(scanned.iter().find(|it| it.1 == column)?.0);
+        let (var, _) = values.iter().find(|(_, value)| *value == stored)?;
+        query.columns.iter().position(|output| output.var == *var)
+    };
+    table.key().iter().map(place).collect()
 }
 
 /// One side's column of a `USING` list, which from now on needs its table's name.

@@ -97,7 +97,8 @@ impl Binder<'_> {
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 table = self.behind_fence(table);
             }
-            self.ctes.push(Cte { name, table, is_read: false });
+            let is_inlined = cte.materialized == Some(ast::CteAsMaterialized::NotMaterialized);
+            self.ctes.push(Cte { name, table, is_read: false, is_inlined });
         }
         let order = match clauses.order.map(|order| &order.kind) {
             None => &[],

@@ -75,7 +75,12 @@ impl Binder<'_> {
         refuse([(work.is_empty(), "a set operation without columns")])?;
         let id = work[0].var.id;
         let rel = Rel::Scan(Source::WorkTable(id, Vec::new()), work.iter().map(|column| column.var).zip(0..).collect());
-        self.ctes.push(Cte { name: name.clone(), table: Table { rel, columns: work }, is_read: false });
+        self.ctes.push(Cte {
+            name: name.clone(),
+            table: Table { rel, columns: work },
+            is_read: false,
+            is_inlined: false,
+        });
         let step = self.body(right)?;
         self.ctes.pop();
 

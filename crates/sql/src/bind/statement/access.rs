@@ -29,6 +29,7 @@ impl Binder<'_> {
                 return Err(SqlState::WRONG_KIND.error(format!("cannot change schema of index \"{own}\"")));
             }
             Destination::Schema(to) => {
+                self.context.catalog.check_schema(to)?;
                 Command::Rename { to: qualify(to, own), name, noun, if_exists: false, column: None }
             }
         })

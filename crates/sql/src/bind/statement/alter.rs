@@ -86,7 +86,7 @@ impl Binder<'_> {
 
     /// The default must be a constant, as it also stands in for the column in the batches of streams that are open.
     fn added_column(&mut self, table: &ObjectName, written: &NewColumn, if_not_exists: bool) -> Result<ColumnChange> {
-        let mut alone = self.create_table(table, std::slice::from_ref(written), &[])?;
+        let mut alone = self.create_table(table, std::slice::from_ref(written), &[], false)?;
         let column = alone.columns.remove(0);
         let has_key = matches!(&alone.kind, Kind::Table { key } if !key.is_empty());
         refuse([(has_key, "adding a primary key")])?;

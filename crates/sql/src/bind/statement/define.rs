@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{is_temporary, qualify, split, with_suffix};
-use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
+use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, SystemColumns};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
 use seamline_core::plan::SortKey;
@@ -19,16 +19,15 @@ use seamline_core::rights::Need;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result, SqlState};
 
+use super::expiry::take_expiry;
 use super::index_key;
-use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::time::declared_column;
-use crate::bind::{Binder, MAX_COLUMNS, Output, Scope, Zones, shown_columns};
+use crate::bind::{Binder, MAX_COLUMNS, Scope, Zones, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
-use crate::introspect::definition;
 use crate::parse::{NewColumn, NewIndex, NewView, fold, offset, quote, quote_string, reparse};
 use crate::read::Query;
-use crate::rel::{Rel, Source, Ties, keep};
+use crate::rel::{Rel, Source};
 use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::serial::serial_default;
@@ -123,11 +122,13 @@ pub(super) fn reference(id: RelationId, relation: &Relation, at: Range<usize>, h
 }
 
 impl<'a> Binder<'a> {
+    /// A table. If it `follows_database`, its key may have types that only that database has.
     pub(in crate::bind) fn create_table(
         &mut self,
         name: &ObjectName,
         definitions: &[NewColumn],
         constraints: &[TableConstraint],
+        follows_database: bool,
     ) -> Result<Relation> {
         let name = self.new_table_name(name)?;
         let declare = |NewColumn { name, data_type, .. }: &NewColumn| match serial_type(data_type) {
@@ -165,9 +166,10 @@ impl<'a> Binder<'a> {
                 return Err(SqlState::DUPLICATE_COLUMN
                     .error(format!("column \"{}\" appears twice in primary key constraint", columns[index].name)));
             }
+            let can_be_key = types[index].can_be_key() || follows_database && types[index].foreign().is_some();
             refuse([
                 (types[index] == Type::Numeric, "a primary key of type numeric without a precision and scale"),
-                (!types[index].can_be_key(), &format!("a primary key of type {}", types[index])),
+                (!can_be_key, &format!("a primary key of type {}", types[index])),
             ])?;
             columns[index].not_null = true;
         }
@@ -274,16 +276,15 @@ impl<'a> Binder<'a> {
             Reference { used: named.chain(scanned_columns(&query.rel, reference.relation)).collect(), ..reference }
         };
         let mut references = Vec::from_iter(references.into_iter().map(with_used));
-        for Reference { at, alias_at, qualifiers, .. } in &mut references {
-            let ends = qualifiers.iter_mut().chain([at]).flat_map(|at| [&mut at.start, &mut at.end]);
-            ends.chain(alias_at).for_each(|byte| *byte -= view.at.start);
-        }
+        references.iter_mut().for_each(|reference| reference.relocate(|byte| byte - view.at.start));
         // Some expressions are bound twice.
         references.sort_by_key(|reference| reference.at.start);
         references.dedup_by_key(|reference| reference.at.start);
         let (text, enum_labels) = (self.text[view.at.clone()].into(), self.enum_labels.clone());
         let (is_materialized, zone) = (self.in_view, self.zones.literals.clone());
-        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone };
+        let system_columns =
+            SystemColumns::Listed(self.system_reads.drain(..).map(|it| (it.name, it.columns)).collect());
+        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone, system_columns };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {
@@ -363,46 +364,25 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// The query of a view, with one output for each of the view's stored columns.
-    ///
-    /// A materialized one stands in for its stored rows. So it sees the types that they were computed with, and
-    /// breaks ties and raises errors as they did, whichever of its columns are read.
-    pub(in crate::bind) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
-        let text = definition::query(sql, self.context.catalog);
-        let query = reparse(&text, |parser| parser.parse_query())?;
-        let operations = if sql.is_materialized { &sql.zone } else { &self.zones.operations }.clone();
-        let table = self.apart(&text, |binder| {
-            binder.zones = Zones { operations, ..Zones::all(sql.zone.clone()) };
-            binder.stored_references.clone_from(&sql.references);
-            if !sql.is_materialized {
-                return binder.query(&query);
-            }
-            binder.rebound = Some(id);
-            let table = binder.query(&query)?;
-            let vars = table.vars();
-            let rel = table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere);
-            Ok(Table { rel: rel.project(keep(vars)).fenced(&mut binder.ids, true), ..table })
-        })?;
-        let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
-        if view.evolution.version == 0 && !sql.is_materialized {
-            return Ok(Table { columns, ..table });
-        }
-        let mut values =
-            Vec::from_iter(view.columns.iter().map(|it| (String::new(), Scalar::null(Type::of(it)).into())));
-        view.visible().into_iter().zip(&columns).for_each(|(index, output)| values[index].1 = output.value());
-        self.table(table.rel, values)
-    }
-
-    /// A view's query for `pg_dump`, whose script has neither a search path nor a list of the view's columns.
-    pub(in crate::bind) fn dumped_query(&mut self, view: &Relation, sql: &Sql) -> String {
-        let text = definition::standalone_query(sql, self.context.catalog, true);
-        let query = reparse(&text, |parser| parser.parse_query());
-        let table = query.and_then(|query| self.apart(&text, |binder| binder.query(&query)));
-        let names = view.visible().into_iter().map(|index| &view.columns[index].name);
-        if table.is_ok_and(|table| table.columns.iter().map(|column| &column.name).eq(names)) {
-            return format!(" {text};");
-        }
-        format!(" SELECT * FROM ({text}) AS renamed ({});", definition::columns(view, view.visible()))
+    /// Gives this `name`, and any retention in the `options`, to the table of rejects that came with a `table`. It is how a
+    /// dump's script creates one.
+    pub(in crate::bind) fn restore_rejects(
+        &self,
+        table: &str,
+        name: &ObjectName,
+        mut options: Vec<(String, Secret)>,
+    ) -> Result<Command> {
+        let (id, table) = self.existing(&reparse(table, |parser| parser.parse_object_name(false))?)?;
+        let Some(rejects) = table.source.as_ref().and_then(|_| self.context.catalog.get(table.rejects_id(id))) else {
+            return Err(SqlState::WRONG_KIND.error(format!("\"{}\" has no source", table.name)));
+        };
+        let expiry = take_expiry(rejects, &mut options, &self.zones)?;
+        refuse([(!options.is_empty(), "an option of a table of rejects other than its retention")])?;
+        let (name, to) = (rejects.name.clone(), self.new_name(name)?);
+        let rename =
+            (name != to).then_some(Command::Rename { name, noun: Noun::Table, if_exists: false, column: None, to });
+        let retain = expiry.map(|expiry| Command::SetExpiry(table.rejects_id(id), Some(expiry)));
+        Ok(Command::Together(rename.into_iter().chain(retain).collect()))
     }
 
     /// A sink, as yet without its destination.
@@ -478,15 +458,6 @@ impl<'a> Binder<'a> {
         let name = self.own_name(name)?;
         let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
         self.find_exactly(&name).ok_or_else(missing)
-    }
-
-    pub(in crate::bind) fn show_create(&mut self, relation: &Relation) -> Result<Query> {
-        let statement = Scalar::literal(
-            Type::Text,
-            definition::statement(relation, self.context.catalog, self.zones.literals.is_none()),
-        );
-        let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
-        Ok(self.finish(table))
     }
 
     pub(in crate::bind) fn refresh_table(&self, name: &ObjectName) -> Result<Statement> {

@@ -109,7 +109,7 @@ impl Binder<'_> {
     }
 
     /// A value as the column holds it.
-    fn stored(&mut self, column: &Column, value: Value) -> Result<Scalar> {
+    pub(super) fn stored(&mut self, column: &Column, value: Value) -> Result<Scalar> {
         let ty = Type::of(column);
         let mismatch = |given| {
             format!("column \"{}\" is of type {} but expression is of type {given}", column.name, ty.unbounded())

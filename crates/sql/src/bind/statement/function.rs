@@ -19,7 +19,6 @@ use crate::bind::expr::zone::Zones;
 use crate::error::{
     DUPLICATE_FUNCTION, INVALID_FUNCTION_DEFINITION, TYPE_MISMATCH, UNDEFINED_FUNCTION, refuse, unsupported,
 };
-use crate::introspect::definition;
 use crate::parse::{FunctionBody, NewColumn, NewFunction, fold};
 use crate::scalar::Scalar;
 use crate::value::Type;
@@ -42,14 +41,15 @@ impl<'a> Binder<'a> {
         &self,
         written: &ObjectName,
     ) -> Result<Option<(RelationId, &'a Arc<Relation>)>> {
-        let (schema, name, _) = self.qualified(written)?;
-        let found = self.find_name(schema.as_deref(), &format!("{name}()")).and_then(|name| self.find(&name));
+        let (schema, name, at) = self.qualified(written)?;
+        let by_name = || self.find(&self.find_name(schema.as_deref(), &format!("{name}()"))?);
+        let found = self.stored_literal_at(at).or_else(by_name);
         Ok(found.filter(|(_, it)| it.noun() == Noun::Function))
     }
 
-    pub(in crate::bind) fn existing_function(&self, written: &ObjectName) -> Result<&'a Relation> {
+    pub(in crate::bind) fn existing_function(&self, written: &ObjectName) -> Result<(RelationId, &'a Arc<Relation>)> {
         let missing = || UNDEFINED_FUNCTION.error(format!("function {written} does not exist"));
-        Ok(self.find_function(written)?.ok_or_else(missing)?.1)
+        self.find_function(written)?.ok_or_else(missing)
     }
 
     pub(in crate::bind) fn create_function(&mut self, new: &NewFunction) -> Result<Command> {
@@ -117,10 +117,14 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Whether a name has the schema of a user's function, so that no built-in one can be meant.
+    /// Whether a name is known to be that of a user's function, so that no built-in one can be meant: by its schema, or in
+    /// stored SQL by its reference.
     pub(in crate::bind) fn is_users_function(&self, written: &ObjectName) -> Result<bool> {
-        let has_schema = self.qualified(written)?.0.is_some_and(|schema| self.context.catalog.has_schema(&schema));
-        Ok(has_schema && self.find_function(written)?.is_some_and(|(id, _)| self.may_call(id)))
+        let (schema, _, at) = self.qualified(written)?;
+        if self.is_stored {
+            return Ok(self.stored_literal_at(at).is_some());
+        }
+        Ok(schema.is_some_and(|it| self.context.catalog.has_schema(&it)) && self.find_function(written)?.is_some())
     }
 
     /// Stored SQL calls only the functions that it is known to depend on.
@@ -161,7 +165,7 @@ impl<'a> Binder<'a> {
         if sql.zone.is_some() {
             zones.literals = Zones::all(sql.zone.clone()).literals;
         }
-        let (value, clocks) = self.apart(&definition::query(sql, self.context.catalog), |binder| {
+        let (value, clocks) = self.apart(&sql.text, |binder| {
             (binder.zones, binder.stored_references) = (zones, sql.references.clone());
             Ok((binder.function_body(function, arguments)?, std::mem::take(&mut binder.scope().subqueries)))
         })?;
@@ -170,7 +174,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The result of the function whose definition is this binder's text.
-    fn function_body(&mut self, function: &Relation, arguments: Vec<Scalar>) -> Result<Scalar> {
+    pub(super) fn function_body(&mut self, function: &Relation, arguments: Vec<Scalar>) -> Result<Scalar> {
         let FunctionBody { returns, is_strict, expr, .. } = FunctionBody::parse(self.text)?;
         let ty = Type::of(&declared_column(String::new(), &returns)?).unbounded();
         let item = FromItem::alias(split(&function.name).1.trim_end_matches("()").into());

@@ -9,4 +9,5 @@ pub mod expiry;
 mod function;
 mod index_key;
 mod returning;
+mod show;
 pub mod watch;

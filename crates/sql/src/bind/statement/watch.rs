@@ -6,10 +6,10 @@ use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::rights::Need;
 use seamline_core::{Epoch, Result, SqlState};
 
+use super::define::reference;
 use crate::bind::{Binder, Clause, Zones};
 use crate::error::refuse;
-use crate::introspect::definition;
-use crate::parse::{quote_qualified, reparse};
+use crate::parse::reparse;
 use crate::read::Field;
 use crate::read::Query;
 use crate::rel::Ties;
@@ -68,7 +68,6 @@ impl Binder<'_> {
         };
         self.need(Need::on(id, Privileges::SELECT));
         self.rebound = Some(id);
-        let query = definition::query(sql, self.context.catalog);
         let visible = view.visible();
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..visible.len()).map(item)).join(", ");
         let names = list(&|at| format!("c{at}"));
@@ -82,21 +81,26 @@ impl Binder<'_> {
             _ => format!("c{at}"),
         });
         let values = list(&|at| format!("c{at}{}", if ty(at) == Type::Json { "::json" } else { "" }));
-        let differences = format!(
-            "SELECT sum(stored), sum(computed), NULL::text, {values} FROM (
-                SELECT 1, 0, {keys} FROM {} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
-            ) AS u (stored, computed, {names}) GROUP BY {names} HAVING sum(stored) <> sum(computed)",
-            quote_qualified(&view.name)
+        let mut text =
+            format!("SELECT sum(stored), sum(computed), NULL::text, {values} FROM (SELECT 1, 0, {keys} FROM ");
+        let stored_rows = reference(id, &view, text.len()..text.len() + 1, true);
+        text += &format!("v AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM (");
+        let mut references = sql.references.clone();
+        references.iter_mut().for_each(|reference| reference.relocate(|byte| text.len() + byte));
+        references.push(stored_rows);
+        text += &format!(
+            "{}) AS q ({names})) AS u (stored, computed, {names}) GROUP BY {names} HAVING sum(stored) <> sum(computed)",
+            sql.text
         );
         let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
-        let differences = Query { fields, ..self.read_of(&differences, sql)? };
-        Ok(Verification { view: id, query: self.read_of(&query, sql)?, differences })
+        let differences = Query { fields, ..self.read_of(&Sql { text, references, ..sql.clone() })? };
+        Ok(Verification { view: id, query: self.read_of(sql)?, differences })
     }
 
-    fn read_of(&mut self, text: &str, view: &Sql) -> Result<Query> {
+    fn read_of(&mut self, view: &Sql) -> Result<Query> {
         self.now = self.context.epoch_time;
-        let query = reparse(text, |parser| parser.parse_query())?;
-        let table = self.apart(text, |binder| {
+        let query = reparse(&view.text, |parser| parser.parse_query())?;
+        let table = self.apart(&view.text, |binder| {
             binder.zones = Zones::all(view.zone.clone());
             binder.stored_references.clone_from(&view.references);
             binder.query(&query)

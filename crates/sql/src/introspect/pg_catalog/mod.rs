@@ -97,3 +97,8 @@ fn split(name: &ObjectName) -> (String, String) {
 pub fn view(schema: &str, name: &str) -> Option<&'static NewView> {
     VIEWS.iter().find(|(own, _)| own.1 == name && own.0 == schema).map(|(_, view)| *view)
 }
+
+/// Whether `pg_catalog` has a relation with this name.
+pub fn is_catalogs(name: &str) -> bool {
+    CatalogTable::named(name).is_some() || view("pg_catalog", name).is_some()
+}

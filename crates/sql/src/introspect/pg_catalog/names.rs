@@ -3,9 +3,9 @@
 
 use std::collections::HashSet;
 
-use seamline_core::Catalog;
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Relation, Sql};
 use seamline_core::index::Index;
+use seamline_core::{Catalog, RelationId};
 
 use super::access::{items, roles};
 use super::objects::{
@@ -88,9 +88,9 @@ pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
     roles(catalog).map(|(oid, role)| entry(oid, role)).collect()
 }
 
-pub fn view_definition(catalog: &Catalog, _: &[String]) -> Entries {
-    let definition = |sql| format!(" {};", definition::standalone_query(sql, catalog, false));
-    relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(view.sql()?)))).collect()
+/// By a view, the text that `definition` makes of its query.
+pub fn view_definition(catalog: &Catalog, definition: impl Fn(RelationId, &Relation, &Sql) -> String) -> Entries {
+    relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(id_of(oid), view, view.sql()?)))).collect()
 }
 
 pub fn constraint_definition(catalog: &Catalog, _: &[String]) -> Entries {
@@ -126,6 +126,6 @@ pub fn index_definition(catalog: &Catalog, _: &[String]) -> Entries {
 }
 
 /// The table or the view with this OID.
-pub fn relation(catalog: &Catalog, oid: u32) -> Option<&Relation> {
-    relations(catalog).find(|(own, _)| *own == oid).map(|(_, relation)| relation)
+pub fn relation(catalog: &Catalog, oid: u32) -> Option<(RelationId, &Relation)> {
+    relations(catalog).find(|(own, _)| *own == oid).map(|(_, relation)| (id_of(oid), relation))
 }

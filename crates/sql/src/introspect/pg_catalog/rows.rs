@@ -15,7 +15,7 @@ use super::objects::{
     indexes, oid, receiver, relations, schema_oid, schemas,
 };
 use super::{CatalogTable, dump};
-use crate::introspect::definition::{is_serial, serial_default};
+use crate::introspect::definition::{self, is_serial, serial_default};
 use crate::introspect::system::parse_rows;
 use crate::value::{Type, array};
 
@@ -45,7 +45,7 @@ impl CatalogTable {
 }
 
 fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
-    let implied = BTreeMap::from_iter(dump::implied(catalog).filter(|_| is_dumped));
+    let rejects = if is_dumped { dump::rejects(catalog) } else { BTreeMap::new() };
     // `pg_dump` would take it for a user's.
     let is_shown = |schema| !(is_dumped && schema == SEAMLINE);
     let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
@@ -63,10 +63,17 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
             };
             let shown = classes(catalog)
                 .into_iter()
-                .filter(|it| is_shown(it.schema) && it.id.is_none_or(|id| !implied.contains_key(&id)));
-            shown.map(|it| [class(&it, &indexed, is_dumped), access(&it)].concat()).collect()
+                .filter(|it| is_shown(it.schema) && !(is_dumped && it.relation.is_some_and(dump::omits)));
+            let options = |class: &Class| {
+                let rejects_of = class.id.and_then(|id| catalog.get(*rejects.get(&id)?));
+                let options = dump::options(class.relation.filter(|_| is_dumped)?, rejects_of.map(|it| &**it))?;
+                Some(row![reloptions: options])
+            };
+            shown
+                .map(|it| [class(&it, &indexed, is_dumped), access(&it), options(&it).unwrap_or_default()].concat())
+                .collect()
         }
-        "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
+        "pg_attribute" => classes(catalog).iter().flat_map(|class| attributes(class, is_dumped)).collect(),
         "pg_attrdef" => defaults(catalog, is_dumped),
         "pg_type" => Type::all().map(type_row).collect(),
         "pg_index" if is_dumped => {
@@ -86,13 +93,12 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
         "pg_rewrite" => views().map(|(view, _)| row![oid: view + 3, ev_class: view]).collect(),
         "pg_depend" => {
             let edges = views().flat_map(|(view, sql)| {
-                let named =
-                    sql.references.iter().map(|it| implied.get(&it.relation).copied().flatten().unwrap_or(it.relation));
-                let named = named.map(move |id| (view, oid(id), 'n'));
+                let named = sql.references.iter().map(move |it| (view, oid(it.relation), 'n'));
                 named.chain([(view, view, 'i')])
             });
             let edge = |(view, on, kind): (u32, u32, char)| row![classid: PG_REWRITE, objid: view + 3, refclassid: PG_CLASS, refobjid: on, deptype: kind];
-            BTreeSet::from_iter(edges).into_iter().map(edge).collect()
+            let follows = |(&own, &table)| row![classid: PG_CLASS, objid: oid(own), refclassid: PG_CLASS, refobjid: oid(table), deptype: 'n'];
+            BTreeSet::from_iter(edges).into_iter().map(edge).chain(rejects.iter().map(follows)).collect()
         }
         "pg_am" => vec![row![oid: HEAP, amname: "heap", amtype: 't'], row![oid: BTREE, amname: "btree", amtype: 'i']],
         "pg_database" => vec![owner_and_grants(catalog, &Securable::Database, "datdba", "datacl")],
@@ -184,7 +190,7 @@ fn grants(catalog: &Catalog, relation: u32) -> Vec<Row> {
 
 fn class(class: &Class, indexed: &BTreeSet<u32>, is_dumped: bool) -> Row {
     let dumped = class.relation.filter(|_| is_dumped);
-    let mut row = row![
+    row![
         relchecks: u8::from(dumped.is_some_and(|table| !table.key().is_empty())),
         relpersistence: if class.relation.is_some_and(|it| is_temporary(split(&it.name).0)) { 't' } else { 'p' },
         oid: class.oid,
@@ -196,9 +202,7 @@ fn class(class: &Class, indexed: &BTreeSet<u32>, is_dumped: bool) -> Row {
         relhasindex: indexed.contains(&class.oid),
         relhasrules: matches!(class.kind, 'v' | 'm'),
         relispopulated: class.relation.is_none_or(|relation| relation.is_ready()),
-    ];
-    row.extend(dumped.and_then(dump::options).map(|options| ("reloptions", options)));
-    row
+    ]
 }
 
 fn defaults(catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
@@ -209,23 +213,29 @@ fn defaults(catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
             let renamed = (is_dumped && is_serial(column)).then(|| serial_default(&table.name, &column.name));
             let own = FIRST_OF_DEFAULTS + rows.len() as u32;
             rows.extend(
-                renamed.or(column.default.clone()).map(|it| row![oid: own, adrelid: oid, adnum: number, adbin: it]),
+                renamed
+                    .or_else(|| definition::default(column))
+                    .map(|it| row![oid: own, adrelid: oid, adnum: number, adbin: it]),
             );
         }
     }
     rows
 }
 
-fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
-    class.columns.iter().enumerate().map(|(index, &(name, ty))| {
-        let column = class.relation.and_then(|relation| Some(&relation.columns[relation.position(name)?]));
+fn attributes<'a>(class: &'a Class, is_dumped: bool) -> impl Iterator<Item = Row> + 'a {
+    class.columns.iter().enumerate().map(move |(index, &(name, ty))| {
+        let stored = class.relation.and_then(|relation| Some((relation, relation.position(name)?)));
+        let column = stored.map(|(relation, index)| &relation.columns[index]);
+        let modifier = column.and_then(Type::precision_of).map_or(ty.modifier(), |digits| digits as i32);
+        let dumped = stored.filter(|_| is_dumped).and_then(|(relation, index)| dump::column_type(relation, index));
+        let (ty, modifier) = dumped.unwrap_or((ty, modifier));
         row![
             attrelid: class.oid,
             attname: name,
             attnum: index + 1,
             atttypid: ty.oid(),
             attlen: ty.size(),
-            atttypmod: column.and_then(Type::precision_of).map_or(ty.modifier(), |digits| digits as i32),
+            atttypmod: modifier,
             attndims: u8::from(ty.element().is_some()),
             attstorage: storage(ty),
             attnotnull: column.is_some_and(|column| column.not_null),

@@ -1,0 +1,19 @@
+"""Copying a cluster's definitions as docs/deployments.md says."""
+
+import subprocess
+
+from .postgres import program
+
+
+def dump(cluster):
+    argv = [program("pg_dump"), "--schema-only", cluster.workers[0].sql]
+    done = subprocess.run(argv, capture_output=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.decode()
+
+
+def restore(cluster, script):
+    """Runs a script with psql, which must report no error."""
+    argv = [program("psql"), "-Xq", cluster.workers[0].sql]
+    errors = subprocess.run(argv, input=script.encode(), capture_output=True, timeout=120).stderr.decode()
+    assert "ERROR" not in errors, f"{errors}\n{script}"
