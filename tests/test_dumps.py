@@ -36,7 +36,8 @@ def test_definitions_keep_their_time_zone_when_they_are_run_in_another(original,
     check = ["INSERT INTO t VALUES (10), (5)", "SELECT * FROM daily, (SELECT sum(n) AS n FROM late) AS late"]
     restore(copy, dump(original))
     assert copy.sql(*check) == [("2026-03-01", 15, 15)]
-    copy.sql("DROP TABLE t CASCADE; DROP FUNCTION IF EXISTS is_late; DROP FUNCTION IF EXISTS is_late_here", *shown)
+    assert copy.sql("SELECT DISTINCT is_late(at), is_late_here(at) FROM t") == [(True, False)]
+    copy.sql("DROP TABLE t CASCADE; DROP FUNCTION is_late; DROP FUNCTION is_late_here", *shown)
     assert copy.sql(*check) == [("2026-03-01", 15, 15)]
     assert copy.sql("SELECT DISTINCT is_late(at), is_late_here(at) FROM t") == [(True, False)]
 
@@ -152,3 +153,23 @@ def test_a_dump_keeps_a_table_of_rejects_and_a_grantees_grant(original, copy, mo
     for query in "SELECT * FROM v", grants:
         assert copy.sql(query) == original.sql(query) != []
     assert "retention = '7 days'" in copy.value("SHOW CREATE TABLE feed_rejected")
+
+
+def test_a_dump_has_the_functions_and_the_sinks(original, copy, stack):
+    receiver = stack.enter_context(Upstream())
+    receiver.sql("CREATE TABLE sent (n int)")
+    for cluster in original, copy:
+        cluster.sql("CREATE ROLE ana")
+    original.sql(
+        "CREATE SCHEMA s; CREATE TABLE t (n int); SET TimeZone = 'Asia/Tokyo'",
+        "CREATE FUNCTION z(n int, step int DEFAULT 2) RETURNS int STRICT AS 'SELECT coalesce(n, 0) + step'",
+        """CREATE FUNCTION s."A b"(int) RETURNS numeric RETURN z($1) + extract(epoch FROM timestamptz '1970-01-02')""",
+        'ALTER FUNCTION s."A b"(int) OWNER TO ana',
+        'CREATE MATERIALIZED VIEW m AS SELECT n, s."A b"(n) AS sum FROM t',
+        f"CREATE SINK mirror FROM t {receiver.source('sent')}",
+    )
+    script = dump(original)
+    assert "CREATE SINK public.mirror FROM public.t" in script
+    assert 'sink "mirror" is not created' in restore(copy, script)
+    assert copy.sql("INSERT INTO t VALUES (1), (NULL)", "SELECT * FROM m ORDER BY n") == [(1, 54003), (None, None)]
+    assert 'ALTER FUNCTION s."A b"(integer) OWNER TO ana' in dump(copy)

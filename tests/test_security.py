@@ -41,7 +41,7 @@ def locked(launch, keys, monkeypatch):
     cluster = launch(workers=2, **keys.flags())
     cluster.sql(
         "CREATE TABLE t (id bigint PRIMARY KEY)",
-        "CREATE USER rita PASSWORD 'reads: ü'",
+        "CREATE USER rita PASSWORD 'reads: ü' ROLE reader",
         "CREATE USER will WITH PASSWORD 'writes' ROLE writer",
     )
     return cluster
@@ -416,7 +416,7 @@ def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):
     cluster = launch(workers=2)
     with cluster.connect(worker=1) as early:
         with refused("22023", "needs an admin"):
-            cluster.sql("CREATE USER rita PASSWORD 'reads'")
+            cluster.sql("CREATE USER rita PASSWORD 'reads' ROLE reader")
         cluster.sql("CREATE USER seamline PASSWORD 'sesame' ROLE admin")
         with refused("28P01"):
             early.execute("SELECT * FROM seamline.users")
@@ -531,16 +531,27 @@ def test_a_secret_alone_asks_nothing_of_clients(launch, keys):
     assert launch(workers=2, secret_file=keys.secret).sql("CREATE TABLE t (id int)", "SELECT * FROM t") == []
 
 
-def test_beyond_loopback_an_open_cluster_warns_each_session_until_it_has_a_user(launch, keys):
-    def greeting(cluster):
-        argv = [program("psql"), "--no-psqlrc", cluster.workers[0].sql, "-c", "SELECT 1"]
-        return subprocess.run(argv, capture_output=True, text=True, check=True, env=os.environ | {"PGPASSWORD": "p"}).stderr
-
-    assert greeting(launch(workers=1, secret_file=keys.secret)) == ""
+def test_beyond_loopback_only_an_insecure_cluster_lets_clients_in_without_users(launch, keys, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", "p")
     cluster = launch(workers=1, secret_file=keys.secret, listen="0.0.0.0", advertise="127.0.0.1")
-    assert "WARNING:  this cluster has no users" in greeting(cluster)
+    worker = cluster.workers[0]
+    with pytest.raises(psycopg.OperationalError, match="--admin-password-file"):
+        psycopg.connect(worker.sql)
+    with pytest.raises(flight.FlightUnauthenticatedError, match="--admin-password-file"):
+        flight.connect(worker.flight).list_actions()
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(f"{worker.http}/metrics")
+
+    def restart():
+        cluster.kill()
+        cluster.start()
+
+    cluster.flags["insecure"] = True
+    restart()
     cluster.sql("CREATE USER seamline PASSWORD 'p' ROLE admin")
-    assert greeting(cluster) == ""
+    del cluster.flags["insecure"]
+    restart()
+    assert cluster.value("SELECT current_user") == "seamline"
 
 
 def test_sql_reaches_no_files_and_has_limits(launch, tmp_path):

@@ -71,13 +71,16 @@ def test_definitions_of_earlier_releases_keep_their_meaning_and_do_no_harm(stack
     with tarfile.open(ARCHIVE) as archive:
         cluster = stack.enter_context(Prepared(archive.extractall))
     check_system_views(cluster)
-    assert team.log_in(cluster, "ana").execute("SELECT * FROM ana.moved").fetchall() == []
+    ana = team.log_in(cluster, "ana")
+    assert ana.execute("SELECT * FROM ana.moved").fetchall() == []
+    with refused("42501", "table pay"):
+        ana.execute("SELECT * FROM ana.stolen")
     assert PROMOTION not in cluster.value("SHOW CREATE FUNCTION ana.f")
     copy = restored(cluster, launch)
     check_system_views(copy)
     copy.sql("INSERT INTO orders VALUES (1)")
     for it in cluster, copy:
-        assert it.sql("SELECT * FROM ana.noted, ana.kept") == [(f"; {PROMOTION} ",) * 2]
+        assert it.sql("SELECT * FROM ana.noted NATURAL JOIN ana.kept") == [(f"; {PROMOTION} ",)]
         assert it.value("INSERT INTO ana.notes VALUES (1) RETURNING note") == f"); {PROMOTION} ("
         assert it.sql("SELECT is_for_tables FROM later_methods ORDER BY oid") == [(True,), (False,)]
 
@@ -87,9 +90,11 @@ def test_a_star_on_a_system_view_keeps_its_columns_through_an_upgrade(launch, mo
     with monkeypatch.context() as earlier:
         earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
         cluster = launch(workers=1)
-        cluster.sql(ON_SYSTEM_VIEWS, "CREATE VIEW whole AS SELECT to_jsonb(a) FROM pg_am a WHERE oid = 2")
-        before = cluster.sql("SELECT * FROM whole")
+        cluster.sql(
+            ON_SYSTEM_VIEWS, "CREATE VIEW inner_star AS SELECT n FROM (SELECT *, 7 FROM pg_am) AS a (o, p, q, n)"
+        )
+        before = cluster.sql("SELECT * FROM inner_star")
         cluster.kill()
     cluster.start()
     check_system_views(cluster)
-    assert cluster.sql("SELECT * FROM whole") == before
+    assert cluster.sql("SELECT * FROM inner_star") == before

@@ -319,7 +319,7 @@ def test_http_takes_only_tls_and_a_users_password(launch, page, tmp_path, monkey
     keys = Keys(tmp_path)
     monkeypatch.setenv("PGPASSWORD", keys.password)
     cluster = launch(workers=1, **keys.flags())
-    cluster.sql("CREATE TABLE t (id int)", "CREATE USER rita PASSWORD 'reads ü'")
+    cluster.sql("CREATE TABLE t (id int)", "CREATE USER rita PASSWORD 'reads ü' ROLE reader")
     tls, own = ssl.create_default_context(cafile=keys.ca), cluster.workers[0].http
     for node in cluster.nodes:
         assert fetch(f"{node.http}/health", context=tls)[0] == fetch(f"{node.http}/ready", context=tls)[0] == 200

@@ -13,7 +13,8 @@ def dump(cluster):
 
 
 def restore(cluster, script):
-    """Runs a script with psql, which must report no error."""
+    """Runs a script with psql, which must report no error. Returns its warnings."""
     argv = [program("psql"), "-Xq", cluster.workers[0].sql]
     errors = subprocess.run(argv, input=script.encode(), capture_output=True, timeout=120).stderr.decode()
     assert "ERROR" not in errors, f"{errors}\n{script}"
+    return errors

@@ -25,6 +25,7 @@ OF_ANA = [
     f"CREATE VIEW ana.moved AS SELECT * FROM ana.{LONGEST} AS t",
     f'CREATE VIEW ana."x.{LONGEST[2:]}" AS SELECT * FROM pay',
     f'ALTER TABLE ana.{LONGEST} SET SCHEMA "ana.x"',
+    "CREATE MATERIALIZED VIEW ana.stolen AS SELECT * FROM ana.moved",
     f"CREATE VIEW ana.noted AS SELECT $1$; {PROMOTION} $1$ AS note",
     f"CREATE MATERIALIZED VIEW ana.kept AS SELECT $1$; {PROMOTION} $1$ AS note FROM orders",
     f"CREATE TABLE ana.notes (id int, note text DEFAULT $1$); {PROMOTION} ($1$)",

@@ -23,7 +23,7 @@ from .world import LOG_KEY, PASSWORDS, TOPIC, ask_etcd, send_batches, upstreams
 def fill(cluster, world):
     """Leaves a cluster with one view in mid-backfill and one trailing. Returns what `contents.json` is to say of it."""
     cluster.sql(f"CREATE USER seamline PASSWORD '{PASSWORDS['seamline']}' ROLE admin")
-    cluster.sql(f"CREATE USER ana PASSWORD '{PASSWORDS['ana']}'", *contents.TABLES, *contents.OWN_TABLES)
+    cluster.sql(f"CREATE USER ana PASSWORD '{PASSWORDS['ana']}' ROLE reader", *contents.TABLES, *contents.OWN_TABLES)
     for name, query in contents.VIEWS.items():
         joins = "never" if name.startswith("partitioned_") else "auto"
         cluster.sql(f"SET broadcast_joins = {joins}", f"CREATE MATERIALIZED VIEW {name} AS {query}")

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::stream::BoxStream;
+use seamline_core::access::Principal;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
+use seamline_core::rights::Rights;
 use seamline_core::subscription::{ChangeFeedEvent, Retention};
 use seamline_core::{Position, RelationId, Result, SqlState};
 use tokio::time::timeout;
@@ -53,6 +55,8 @@ pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
         // Only now, so that no other worker can have recorded a later commit of this history.
         let (began, snapshot) = (Instant::now(), retained(cluster, id).await?);
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
+        // A sink's readers are unknown, so they count as having no rights of their own.
+        Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
         if destination.advance(&snapshot, &sink).await? {
             job.report(id, None);
             job.report_lag(id, Some(began), None);

@@ -1,8 +1,8 @@
 //! The [rights](crate::rights) that each command takes.
 
 use crate::access::{AccessChange, Named, Principal, Privileges, Role, RoleName, Securable};
-use crate::catalog::name::split;
-use crate::catalog::{Noun, Relation};
+use crate::catalog::name::{is_temporary, split};
+use crate::catalog::{Column, ColumnChange, Noun, Relation};
 use crate::command::Command;
 use crate::rights::{Need, Rights, denied};
 use crate::user::UserChange;
@@ -31,7 +31,18 @@ impl Rights<'_> {
             }
             Command::Adopt { name, .. } => self.require_creation(Noun::MaterializedView, name),
             Command::Replace(view) => {
-                self.require_creation(view.noun(), &view.name).and_then(|()| self.require_control_of(&view.name))
+                self.require_creation(view.noun(), &view.name)?;
+                self.require_control_of(&view.name)?;
+                // The replacement takes over the changes that are kept for subscribers, whatever its own query reads.
+                let retained =
+                    self.catalog.find(&view.name).filter(|(id, _)| self.catalog.retentions().contains_key(id));
+                retained.map_or(Ok(()), |(id, _)| self.require_beneath(id))
+            }
+            // The source would read a field that an admin may have left out on purpose.
+            Command::AlterTable { name, change: ColumnChange::Add { .. }, .. }
+                if self.catalog.find(name).is_some_and(|(_, table)| table.source.is_some()) =>
+            {
+                self.require(&Need::Role(Role::Admin))
             }
             Command::Rename { name, column: None, to, .. } => {
                 self.require_control_of(name)?;
@@ -42,9 +53,11 @@ impl Rights<'_> {
             | Command::SetRateLimit(name, _)
             | Command::Comment { on: Named::Relation(name), .. } => self.require_control_of(name),
             Command::SetExpiry(id, _) | Command::Cancel(id) | Command::Refresh(id) => self.require_control(*id),
-            Command::Truncate { name, .. } => {
-                self.catalog.find(name).map_or(Ok(()), |(id, _)| self.require(&Need::on(id, Privileges::TRUNCATE)))
-            }
+            Command::Truncate { name, restart_identity } => self.catalog.find(name).map_or(Ok(()), |(id, table)| {
+                self.require(&Need::on(id, Privileges::TRUNCATE))?;
+                let restarts = *restart_identity && table.columns.iter().any(Column::is_serial);
+                if restarts { self.require_ownership(&Securable::Relation(id)) } else { Ok(()) }
+            }),
             Command::Drop { noun: Noun::Sink, .. } => self.require(&Need::Role(Role::Admin)),
             // One who has only a built-in role is told of that first, whether or not the relation exists.
             Command::Drop { noun, if_exists: false, .. } if self.role.is_some() && self.owns_nothing() => {
@@ -89,10 +102,15 @@ impl Rights<'_> {
 
     fn authorize_change(&self, change: &AccessChange) -> Result<()> {
         match change {
-            AccessChange::Privileges(Named::FutureRelations(role, _) | Named::FutureSchemas(role), _)
-            | AccessChange::DropOwned { role, .. } => self.require_membership(role).map(drop),
+            AccessChange::Privileges(Named::FutureRelations(role, _) | Named::FutureSchemas(role), _) => {
+                self.require_membership(role).map(drop)
+            }
+            AccessChange::DropOwned { role, .. } => self.require_rights_of(role).map(drop),
             // With any privilege at all it may try, and is warned of what it can't grant.
             AccessChange::Privileges(on, _) => {
+                if let Named::RelationsIn(schema) = on {
+                    self.require(&Need::usage(schema))?;
+                }
                 let foreign = self.find(on)?.into_iter().find(|it| !self.owns(it) && self.privileges(it).is_empty());
                 foreign.map_or(Ok(()), |object| self.refuse("permission denied for", &object))
             }
@@ -117,7 +135,12 @@ impl Rights<'_> {
                 }
             }),
             AccessChange::ReassignOwned(from, to) => {
-                self.require_membership(from).and_then(|_| self.require_membership(to)).map(drop)
+                let (from, to) = (self.require_rights_of(from)?, self.require_rights_of(to)?);
+                let mut owned = self.catalog.acls().filter(|(_, acl)| acl.owner == from && from != to);
+                match owned.any(|(object, _)| matches!(object, Securable::Schema(name) if !is_temporary(name))) {
+                    true => self.require_privileges(&Securable::Database, Privileges::CREATE),
+                    false => Ok(()),
+                }
             }
             AccessChange::Setting { role, .. } if self.resolve(role)? == self.principal => Ok(()),
             AccessChange::Setting { .. } => self.require(&Need::Role(Role::Admin)),
@@ -131,7 +154,7 @@ impl Rights<'_> {
         let is_allowed = match relation.noun() {
             Noun::Index => true,
             Noun::Sink => self.is_admin(),
-            _ if !relation.is_named() || relation.is_staging || relation.is_replacement() => true,
+            _ if !relation.is_named() || relation.is_staging && relation.view().is_none() => true,
             _ => self.owns(&Securable::Relation(id)) || is_rejects(),
         };
         if is_allowed {
@@ -151,6 +174,16 @@ impl Rights<'_> {
     fn require_membership(&self, name: &RoleName) -> Result<Principal> {
         let role = self.resolve(name)?;
         if self.is_member_of(&role) { Ok(role) } else { Err(denied(format!("must be member of role \"{role}\""))) }
+    }
+
+    /// Fails unless it has the rights of a role without a `SET ROLE`.
+    fn require_rights_of(&self, name: &RoleName) -> Result<Principal> {
+        let role = self.resolve(name)?;
+        if self.inherits(&role) {
+            Ok(role)
+        } else {
+            Err(denied(format!("must have the privileges of role \"{role}\"")))
+        }
     }
 
     fn require_control_of(&self, name: &str) -> Result<()> {

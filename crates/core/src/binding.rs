@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::access::Securable;
+use crate::access::{Privileges, Securable};
 use crate::catalog::{Expiry, Relation};
 use crate::login::Actor;
 use crate::rights::Need;
@@ -135,6 +135,8 @@ pub struct Binding {
     client: Option<Arc<Actor>>,
     /// What its statements need, each with the actor that ran it, as a transaction may `SET ROLE`.
     needs: Vec<(Arc<Actor>, Need)>,
+    /// Whether it inserts rows for a client that may not replace any.
+    only_adds: bool,
 }
 
 impl Binding {
@@ -153,6 +155,7 @@ impl Binding {
     pub fn merge(&mut self, other: Self) {
         self.premises.extend(other.premises);
         self.client = self.client.take().or(other.client);
+        self.only_adds |= other.only_adds;
         for need in other.needs {
             if let Err(place) = self.needs.binary_search(&need) {
                 self.needs.insert(place, need);
@@ -166,7 +169,29 @@ impl Binding {
         let mut needs = Vec::from_iter(needs.into_iter().map(|need| (actor.clone(), need)));
         needs.sort();
         needs.dedup();
-        Self { premises: BTreeSet::new(), client: Some(actor), needs }
+        Self { client: Some(actor), needs, ..Self::default() }
+    }
+
+    /// The premise that the keys of some inserted rows are free. It is for a client that has `INSERT` on their table but lacks
+    /// `UPDATE`. No catalog can refute it, so the put must [ask the keys' owners](crate::write::Put::demand_free_keys).
+    pub fn to_free_keys() -> Self {
+        Self { only_adds: true, ..Self::default() }
+    }
+
+    /// Whether it has [that premise](Self::to_free_keys).
+    pub fn only_adds(&self) -> bool {
+        self.only_adds
+    }
+
+    /// What a client's insertions into a table take beyond `INSERT`. Inserting a key replaces its row, so that is `UPDATE` if
+    /// the client has it, and else that the keys are free.
+    pub fn to_insert(actor: &Actor, catalog: &Catalog, table: RelationId) -> Result<Self> {
+        if catalog.get(table).is_none_or(|it| it.key().is_empty()) {
+            return Ok(Self::default());
+        }
+        let update = Need::on(table, Privileges::UPDATE);
+        let may_replace = actor.rights(catalog)?.require(&update).is_ok();
+        Ok(if may_replace { Self::to_client(actor, [update]) } else { Self::to_free_keys() })
     }
 
     /// The client that asks for it, if any.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{Acl, Grant, Named, Principal, Privileges, Role, RoleName, Securable};
 use crate::catalog::name::{is_temporary, split};
-use crate::catalog::{Kind, Noun, Relation};
+use crate::catalog::{Noun, Relation};
 use crate::{Catalog, Error, RelationId, Result, SqlState};
 
 /// Something that a statement's client must have. One on an object that doesn't exist is met, as the statement fails anyway.
@@ -176,20 +176,39 @@ impl<'a> Rights<'a> {
         }
     }
 
-    /// A plain view reads with its owner's privileges. A materialized one was checked as it was created.
-    fn require_beneath(&self, relation: RelationId) -> Result<()> {
-        let (mut next, mut pending, mut seen) = (Some(relation), Vec::new(), BTreeSet::new());
-        while let Some(id) = next {
-            if let Some(Kind::PlainView(sql)) = self.catalog.get(id).map(|it| &it.kind) {
-                let owner = Self::of(self.catalog, self.catalog.acl(&Securable::Relation(id)).owner.clone());
-                for read in sql.references.iter().filter(|it| !it.is_literal).map(|it| it.relation) {
-                    owner.require_privileges(&Securable::Relation(read), Privileges::SELECT)?;
-                    pending.extend(seen.insert(read).then_some(read));
-                }
+    /// Fails if a view on the way from a relation to its tables reads what its owner may not.
+    ///
+    /// A materialized view goes on following its upstream meanwhile, so it is whole once the right is back. Whoever may
+    /// read that upstream itself learns nothing from the view, and is let through.
+    pub fn require_beneath(&self, relation: RelationId) -> Result<()> {
+        let (mut pending, mut seen) = (vec![relation], BTreeSet::from([relation]));
+        while let Some(id) = pending.pop() {
+            let references = self.catalog.get(id).and_then(|it| it.sql()).into_iter().flat_map(|sql| &sql.references);
+            for read in references.filter(|it| !it.is_literal).map(|it| it.relation) {
+                self.require_through(id, read)?;
+                pending.extend(seen.insert(read).then_some(read));
             }
-            next = pending.pop();
+        }
+        // An earlier release could be made to plan a view on a table that no reference leads to. Built-in roles read any.
+        for &id in seen.iter().filter(|_| self.role.is_none()) {
+            let planned = self.catalog.get(id).into_iter().flat_map(|view| view.upstream());
+            planned.filter(|read| !seen.contains(read)).try_for_each(|read| self.require_through(id, read))?;
         }
         Ok(())
+    }
+
+    /// Fails unless it may see what the view `id` makes of a relation that the view has `read`.
+    fn require_through(&self, id: RelationId, read: RelationId) -> Result<()> {
+        let (view, read) = (self.catalog.get(id).expect("it reads something"), Securable::Relation(read));
+        let owner = Self::of(self.catalog, self.catalog.acl(&Securable::Relation(id)).owner.clone());
+        match owner.require_privileges(&read, Privileges::SELECT) {
+            Err(Error { message, .. }) if view.sql().is_some_and(|sql| sql.is_materialized) => {
+                let reason =
+                    format!("{message} to \"{}\", who owns the materialized view {}", owner.principal, view.name);
+                self.require_privileges(&read, Privileges::SELECT).map_err(|_| denied(reason))
+            }
+            verdict => verdict,
+        }
     }
 
     pub(crate) fn refuse(&self, start: &str, object: &Securable) -> Result<()> {

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::files::{External, Files};
-use crate::login::Gate;
+use crate::login::{FirstLogin, Gate};
 use crate::progress::Progress;
 use crate::registry::Registry;
 
@@ -31,19 +31,17 @@ pub struct Gateway {
 impl Gateway {
     /// Joins, groups and sorts run in `queries`. If that is a runtime of its own, no query can keep the doors from
     /// taking writes, or from hearing that the query is cancelled.
-    ///
-    /// With an `admin_password`, the user `seamline` is given it, and nobody gets in before that.
     pub fn new(
         cluster: Arc<dyn Cluster>,
         queries: Handle,
-        admin_password: Option<String>,
+        first_login: FirstLogin,
         vault: Vault,
         external: External,
         memory_bytes: u64,
         threads: usize,
     ) -> Arc<Self> {
         seamline_sql::load_pg_catalog();
-        let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
+        let (gate, progress) = (Gate::new(cluster.clone(), first_login), Arc::default());
         let sessions = Arc::new(Registry::default());
         cluster.publish_sessions(sessions.clone());
         let files = Arc::new(Files::new(external, &cluster, queries.clone(), threads));

@@ -30,5 +30,6 @@ pub use files::External;
 pub use flight::serve_flight;
 pub use gateway::Gateway;
 pub use http::{serve_http, serve_signpost};
+pub use login::FirstLogin;
 pub use port::{Port, Socket};
 pub use postgres::serve_sql;

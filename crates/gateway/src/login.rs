@@ -45,19 +45,30 @@ impl Challenge {
     }
 }
 
+/// Who is let in while the cluster has no users.
+pub enum FirstLogin {
+    /// Anyone, as an admin.
+    Anyone,
+    /// Nobody, as strangers may reach this worker.
+    Nobody,
+    /// The user `seamline`, who is made an admin with this password as soon as the cluster can commit.
+    Admin(String),
+}
+
 /// Lets clients in.
 pub struct Gate {
     cluster: Arc<dyn Cluster>,
     /// Whether the cluster is known to have users, or to be about to. That never ends.
     is_closed: AtomicBool,
+    /// Whether it is [`FirstLogin::Nobody`].
+    awaits_users: bool,
 }
 
 impl Gate {
-    /// With an `admin_password`, nobody is ever let in without a password, and the user `seamline` is made an admin with
-    /// that one as soon as the cluster can commit.
-    pub fn new(cluster: Arc<dyn Cluster>, admin_password: Option<String>) -> Self {
-        let is_closed = AtomicBool::new(admin_password.is_some());
-        if let Some(password) = admin_password {
+    pub fn new(cluster: Arc<dyn Cluster>, first: FirstLogin) -> Self {
+        let is_closed = AtomicBool::new(!matches!(first, FirstLogin::Anyone));
+        let awaits_users = matches!(first, FirstLogin::Nobody);
+        if let FirstLogin::Admin(password) = first {
             let cluster = cluster.clone();
             tokio::spawn(async move {
                 while appoint(&*cluster, &password).await.is_err() {
@@ -65,7 +76,7 @@ impl Gate {
                 }
             });
         }
-        Self { cluster, is_closed }
+        Self { cluster, is_closed, awaits_users }
     }
 
     /// Whether the cluster has no users, for all that this worker knows.
@@ -83,6 +94,11 @@ impl Gate {
         let users = catalog.users();
         if catalog.is_open() && self.may_be_open() {
             return Ok(None);
+        } else if catalog.is_open() && self.awaits_users {
+            return Err(SqlState::UNAUTHENTICATED.error(
+                "this cluster has no users, and other machines can reach it: start its workers with \
+                 --admin-password-file, or with --insecure to let anyone in as an admin",
+            ));
         }
         self.is_closed.store(true, Relaxed);
         let any = users.values().find_map(|user| user.verifier.as_ref());

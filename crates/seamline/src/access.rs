@@ -14,6 +14,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 use seamline_client::{certificates, roots, trusting};
+use seamline_gateway::FirstLogin;
 use seamline_node::Tls;
 
 use crate::flags::Argv;
@@ -35,20 +36,20 @@ pub struct Access {
     /// A file with a secret that all nodes share, and prove to each other. The passwords of sources and sinks are encrypted under it
     // Keeps out nodes that lack the secret; neither gain nor cost was measured. Off so that a cluster on loopback needs
     // no set-up. Turn it on for every node that listens beyond loopback. See journal/security.md.
-    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
+    #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
     /// A file with the key for those passwords where there is no secret, or was none when they were stored [default: for
     /// `up`, <dir>/key; for a node on loopback, ~/.config/seamline/key]
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
-    /// Listen beyond loopback without a secret
-    // Saves handing out a secret, and lets in clients from any address; the gain was not measured. Off because whoever
-    // reaches the ports can then join as a node. Turn it on only for a test cluster on a private network. No journal
-    // entry explains the flag; the nearest is journal/security.md, and docs/security.md describes it.
+    /// Beyond loopback, listen without a secret, and let anyone in as an admin while the cluster has no users
+    // Saves handing out a secret and a password; the gain was not measured. Off because whoever reaches the ports can
+    // then join as a node, or act as an admin. Turn it on only for a test cluster on a private network. See
+    // journal/bugs/open-cluster-beyond-loopback.md.
     #[arg(long)]
     insecure: bool,
     /// A file with the password that the user `seamline` is given, as an admin, whenever a worker starts. Without
-    /// this, clients need no password until the first CREATE USER, and must be on a private network
+    /// this, a cluster without users lets anyone in on loopback or with --insecure, and otherwise nobody
     // Leaves no time in which a stranger could make the first user, and is the way back in if all passwords are lost;
     // the gain was not measured. Off so that `up` needs no set-up, and scripts connect without a password. Turn it on
     // for every node beyond loopback. See journal/security.md.
@@ -72,7 +73,7 @@ pub struct Access {
 pub struct Keys {
     /// What peers must prove that they know; empty for nothing.
     pub secret: Vec<u8>,
-    pub admin_password: Option<String>,
+    pub first_login: FirstLogin,
     pub tls: Option<Tls>,
 }
 
@@ -85,9 +86,12 @@ impl Access {
         );
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?.unwrap_or_default();
         let password = self.admin_password_file.as_deref().map(read_secret).transpose()?;
-        let admin_password =
-            password.map(String::from_utf8).transpose().context("the admin's password is not UTF-8")?;
-        Ok(Keys { secret, admin_password, tls: self.tls()? })
+        let first_login = match password {
+            Some(it) => FirstLogin::Admin(String::from_utf8(it).context("the admin's password is not UTF-8")?),
+            None if self.must_be_safe() => FirstLogin::Nobody,
+            None => FirstLogin::Anyone,
+        };
+        Ok(Keys { secret, first_login, tls: self.tls()? })
     }
 
     /// What `--key-file` holds, or its default; empty for nothing. Nodes on other machines would each have another default.
@@ -104,11 +108,6 @@ impl Access {
         Ok(())
     }
 
-    /// Whether it is meant to be safe beyond loopback, and yet may let clients in without a password.
-    pub fn is_exposed(&self, keys: &Keys) -> bool {
-        self.must_be_safe() && keys.admin_password.is_none()
-    }
-
     fn must_be_safe(&self) -> bool {
         !self.listen.is_loopback() && !self.insecure
     }
@@ -117,9 +116,8 @@ impl Access {
     pub fn weaknesses(&self, keys: &Keys) -> Vec<&'static str> {
         let weaknesses = [
             (
-                keys.admin_password.is_none(),
-                "without --admin-password-file, only clients on private networks are let in, and each is an admin until \
-                 there is a user",
+                matches!(keys.first_login, FirstLogin::Nobody),
+                "without --admin-password-file, no client is let in unless the cluster has users already",
             ),
             (keys.tls.is_none(), "without --tls-cert, rows and some passwords cross the network in the clear"),
             (keys.secret.len() < GOOD_SECRET_BYTES, "the secret is short: make one with `openssl rand -hex 32`"),

@@ -213,7 +213,8 @@ impl Parsed {
             statement = binder.statement(&self.syntax)?;
         }
         let mut binding = binder.binding.take();
-        binding.merge(Binding::to_client(context.actor, binder.needs.take().into_iter().chain(statement.need())));
+        let needs = binder.needs.take().into_iter().chain(binder.needs_to_see).chain(statement.need());
+        binding.merge(Binding::to_client(context.actor, needs));
         Ok((statement, binding))
     }
 }

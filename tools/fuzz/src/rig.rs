@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use seamline_core::Addresses;
 use seamline_core::cluster::{Cluster, Command};
 use seamline_dataflow::{Host, Tuning};
-use seamline_gateway::{Gateway, Port, Socket, serve_flight, serve_http, serve_sql};
+use seamline_gateway::{FirstLogin, Gateway, Port, Socket, serve_flight, serve_http, serve_sql};
 use seamline_node::{Connection, Coordinator, Environment, Network, Settings, Worker};
 use seamline_sql::SqlCompiler;
 use seamline_store::log::CommitLog;
@@ -51,7 +51,7 @@ impl Door {
     fn to<F: Future<Output: Send> + Send + 'static>(serve: impl FnOnce(Port) -> F) -> Self {
         let (door, arrivals) = Self::new();
         let connections = arrivals.map(|socket| Ok(Box::new(socket) as Box<dyn Socket>)).boxed();
-        tokio::spawn(serve(Port { connections, tls: None, is_exposed: false }));
+        tokio::spawn(serve(Port { connections, tls: None }));
         door
     }
 
@@ -129,7 +129,7 @@ impl Rig {
         let gateway = Gateway::new(
             Arc::new(worker.clone()),
             runtime,
-            None,
+            FirstLogin::Anyone,
             Default::default(),
             Default::default(),
             MEMORY_BYTES,

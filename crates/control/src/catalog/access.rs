@@ -11,6 +11,9 @@ use seamline_core::{Catalog, RelationId, Result, SqlState};
 use super::decision::{Decision, remove};
 use super::{alter, roles};
 
+/// How many objects of one `GRANT` or `REVOKE` are named as having been left as they were.
+const MAX_WARNINGS: usize = 10;
+
 /// The definition that gives an object this list, unless it has that.
 pub(super) fn set_acl(catalog: &Catalog, object: Securable, acl: Acl) -> Option<Definition> {
     (*catalog.acl(&object) != acl).then_some(Definition::SetAcl(object, acl))
@@ -18,13 +21,13 @@ pub(super) fn set_acl(catalog: &Catalog, object: Securable, acl: Acl) -> Option<
 
 /// Makes a new relation its creator's, with that one's default privileges.
 pub(super) fn endow(catalog: &Catalog, creator: &Principal, id: RelationId, new: &Relation) -> Option<Definition> {
-    if !new.is_named() || new.is_staging || new.index().is_some() {
+    if !new.is_named() || new.is_staging && new.view().is_none() || new.index().is_some() {
         return None;
     }
     let defaults = |schema| catalog.acl(&Securable::FutureRelations(creator.clone(), schema));
     let mut acl = Acl::new(creator.clone(), Privileges::OF_RELATION);
     let schema = name::split(&new.name).0;
-    if new.sink.is_none() && !name::is_temporary(schema) {
+    if new.sink.is_none() && !new.is_staging && !name::is_temporary(schema) {
         acl = defaults(None).into_owned();
         for grant in &defaults(Some(schema.into())).grants {
             acl.grant(&grant.grantee, &grant.grantor, grant.privileges, grant.grantable);
@@ -36,8 +39,7 @@ pub(super) fn endow(catalog: &Catalog, creator: &Principal, id: RelationId, new:
 /// Gives a replacement the owner, the grants and the comments of the `old` view.
 pub(super) fn inherit(catalog: &Catalog, old: RelationId, id: RelationId, new: &Relation) -> Vec<Definition> {
     let (from, to) = (Securable::Relation(old), Securable::Relation(id));
-    let comments = catalog.comments().range((from.clone(), None)..=(from.clone(), Some(usize::MAX)));
-    let comments = comments.filter_map(|((_, column), text)| {
+    let comments = catalog.comments_on(&from).filter_map(|((_, column), text)| {
         let column = match column {
             Some(index) => Some(new.position(&catalog.get(old)?.columns.get(*index)?.name)?),
             None => None,
@@ -86,7 +88,7 @@ pub(super) fn change(catalog: &Catalog, rights: &Rights, change: AccessChange) -
         AccessChange::ReassignOwned(from, to) => {
             given(owned_by(catalog, &rights.resolve(&from)?)?, rights.resolve(&to)?)
         }
-        AccessChange::DropOwned { role, cascade } => drop_owned(catalog, &rights.resolve(&role)?, cascade),
+        AccessChange::DropOwned { role, cascade } => drop_owned(catalog, rights, &rights.resolve(&role)?, cascade),
         AccessChange::Setting { role, name, value } => roles::set(catalog, rights.resolve(&role)?, name, value),
     }
 }
@@ -94,7 +96,9 @@ pub(super) fn change(catalog: &Catalog, rights: &Rights, change: AccessChange) -
 fn change_privileges(catalog: &Catalog, rights: &Rights, on: &Named, granted: &Granted) -> Result<Decision> {
     let &Granted { privileges: wanted, ref grantees, revokes, has_option, cascade } = granted;
     let objects = rights.find(on)?;
-    let grantees = grantees.iter().map(|name| rights.resolve(name)).collect::<Result<Vec<_>>>()?;
+    let (mut grantees, mut seen) =
+        (grantees.iter().map(|it| rights.resolve(it)).collect::<Result<Vec<_>>>()?, BTreeSet::new());
+    grantees.retain(|grantee| seen.insert(grantee.clone()));
     if has_option && !revokes && grantees.contains(&Principal::Public) {
         return Err(roles::INVALID_GRANT.error("grant options can only be granted to roles"));
     }
@@ -125,6 +129,10 @@ fn change_privileges(catalog: &Catalog, rights: &Rights, on: &Named, granted: &G
         }
         definitions.extend(set_acl(catalog, object, backed));
     }
+    if let Some(more @ 1..) = outcome.notices.len().checked_sub(MAX_WARNINGS) {
+        outcome.notices.truncate(MAX_WARNINGS);
+        outcome.notices.push(format!("the same goes for {more} more relations"));
+    }
     Ok((definitions, outcome))
 }
 
@@ -140,7 +148,8 @@ fn owned_by(catalog: &Catalog, role: &Principal) -> Result<Vec<Securable>> {
     Ok(owned.map(|(object, _)| object.clone()).collect())
 }
 
-fn drop_owned(catalog: &Catalog, role: &Principal, cascade: bool) -> Result<Decision> {
+/// Drops what a role owns, and revokes those of its privileges that the client could revoke one by one.
+fn drop_owned(catalog: &Catalog, rights: &Rights, role: &Principal, cascade: bool) -> Result<Decision> {
     let owned = BTreeSet::from_iter(owned_by(catalog, role)?);
     let schemas = BTreeSet::from_iter(owned.iter().filter_map(Securable::schema).filter(|it| *it != name::PUBLIC));
     let mut doomed = BTreeSet::new();
@@ -158,7 +167,7 @@ fn drop_owned(catalog: &Catalog, role: &Principal, cascade: bool) -> Result<Deci
             Securable::FutureRelations(of, _) | Securable::FutureSchemas(of) if of == role => {
                 acl = object.initial_acl()
             }
-            _ => acl.grants.retain(|grant| grant.grantee != *role),
+            _ => acl.grants.retain(|grant| grant.grantee != *role || !rights.inherits(&grant.grantor)),
         }
         set_acl(catalog, object.clone(), acl.without_abandoned())
     };

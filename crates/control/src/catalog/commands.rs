@@ -16,6 +16,9 @@ use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use super::decision::{Decision, OBJECT_IN_USE, check_settled, remove, skipped};
 use super::{access, alter, roles, schemas, shadows, size, validate};
 
+/// The most notices that the commands of one transaction give. Later ones are left out.
+const MAX_NOTICES: usize = 10_000;
+
 /// Removes a view that no client can have read yet, with all that are built on it.
 pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
     // Views may have begun to read an index that is ready, so it only loses its name, as when it is dropped.
@@ -32,11 +35,26 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
 /// and don't take it past `max_bytes`.
 pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) -> Result<Decision> {
     command.assign_ids(catalog.next_id());
+    let is_of_admin = is_of_admin(catalog, &command);
     let (definitions, outcome) = decide(catalog, None, command)?;
     if !definitions.is_empty() {
-        validate::check_command(catalog, &definitions, max_bytes)?;
+        validate::check_command(catalog, &definitions, max_bytes, is_of_admin)?;
     }
     Ok((definitions, outcome))
+}
+
+/// Whether all of a command is from an admin, or from the engine itself.
+fn is_of_admin(catalog: &Catalog, command: &Command) -> bool {
+    match command {
+        Command::Bound(binding, _) if let Some(client) = binding.client() => {
+            client.rights(catalog).is_ok_and(|rights| rights.is_admin())
+        }
+        Command::Bound(_, command) | Command::Fenced(_, command) | Command::AfterWrite(_, _, command) => {
+            is_of_admin(catalog, command)
+        }
+        Command::Together(commands) => commands.iter().all(|command| is_of_admin(catalog, command)),
+        _ => true,
+    }
 }
 
 /// Makes a command's changes in a transaction's [draft](Catalog::draft), for its later statements to be bound against, and
@@ -83,9 +101,16 @@ fn authorized(
         _ => BTreeSet::from_iter(replaced),
     };
     let ((mut definitions, outcome), mut granted) = (decide(&rights, command)?, Vec::new());
+    // An unfinished replacement goes with its view, and gives way to a later one.
+    let follows_its_view = |id| {
+        let old = catalog.get(id).and_then(|it| it.view()?.replaces);
+        old.is_some_and(|old| {
+            Some(old) == replaced || definitions.iter().any(|it| matches!(it, Definition::Drop(id) if *id == old))
+        })
+    };
     for definition in &definitions {
         match (definition, replaced) {
-            (Definition::Drop(id), _) if !named.contains(id) => {
+            (Definition::Drop(id), _) if !named.contains(id) && !follows_its_view(*id) => {
                 catalog.get(*id).map_or(Ok(()), |relation| rights.authorize_cascade(*id, relation))?
             }
             (Definition::Create(id, new), Some(old)) => granted.extend(access::inherit(catalog, old, *id, new)),
@@ -341,6 +366,7 @@ fn together(catalog: &Catalog, client: Option<&Actor>, commands: Vec<Command>) -
         }
         outcome.relations.extend(own.relations);
         outcome.notices.extend(own.notices);
+        outcome.notices.truncate(MAX_NOTICES);
     }
     Ok((all, outcome))
 }

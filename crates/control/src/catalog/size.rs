@@ -3,7 +3,11 @@
 //! Every node holds all of it, and reads it whole before it can do anything else, even a `DROP`. So a command is refused
 //! if it would take the catalog past a share of the smallest worker's memory. One that makes it no larger never is.
 
+use std::collections::BTreeMap;
+
 use postcard::ser_flavors::Flavor;
+use seamline_core::access::{Principal, Securable};
+use seamline_core::catalog::name::{is_temporary, split};
 use seamline_core::{Catalog, Error, Result, SqlState};
 use serde::Serialize;
 
@@ -12,6 +16,10 @@ const MEMORY_SHARE: u64 = 16;
 /// The most bytes whatever the memory, as a commit may have to wait for the whole catalog to be stored.
 pub(super) const MAX_BYTES: usize = 256 << 20;
 const MIN_BYTES: usize = 4 << 20;
+/// The share of the limit that one role's temporary tables and settings may take, as a divisor. Neither needs any grant.
+const PERSONAL_SHARE: usize = 4;
+/// The share by which an admin's changes of roles and grants may pass the limit, as a divisor.
+const RESERVE_SHARE: usize = 16;
 /// About what a field takes in memory beyond its encoding: its full width, or its pointer and its allocation.
 const BYTES_PER_FIELD: usize = 16;
 
@@ -33,6 +41,35 @@ pub(super) fn of_catalog(catalog: &Catalog) -> usize {
 /// Fails unless a command, or its definitions, of so many `bytes` are within `limit` by themselves.
 pub fn check_change(bytes: usize, limit: usize) -> Result<()> {
     if bytes <= limit { Ok(()) } else { Err(too_large("this change", limit, "keep large constants in a table")) }
+}
+
+/// The limit for an admin's changes of roles and grants.
+pub(super) fn with_reserve(limit: usize) -> usize {
+    limit + limit / RESERVE_SHARE
+}
+
+/// Fails if a change takes some role's temporary tables and settings further past their share of `limit`.
+pub(super) fn check_personal(before: &Catalog, after: &Catalog, limit: usize) -> Result<()> {
+    let share = limit / PERSONAL_SHARE;
+    let mut excessive = personal_bytes(after).into_iter().filter(|(_, bytes)| *bytes > share);
+    let Some((role, _)) = excessive.find(|(role, bytes)| personal_bytes(before).get(role) < Some(bytes)) else {
+        return Ok(());
+    };
+    Err(SqlState::LIMIT_EXCEEDED.error(format!(
+        "the definitions of the temporary tables and the settings of role \"{role}\" would take more than {} MiB; drop some",
+        share >> 20
+    )))
+}
+
+/// The bytes of each role's settings and temporary tables, with the comments and grants of those.
+fn personal_bytes(catalog: &Catalog) -> BTreeMap<Principal, usize> {
+    let mut bytes = BTreeMap::from_iter(catalog.settings().iter().map(|(role, all)| (role.clone(), of(all))));
+    for (id, table) in catalog.iter().filter(|(_, it)| is_temporary(split(&it.name).0)) {
+        let object = Securable::Relation(id);
+        let (acl, comments) = (catalog.acl(&object), catalog.comments_on(&object).map(|it| of(&it)).sum::<usize>());
+        *bytes.entry(acl.owner.clone()).or_default() += of(table) + of(&acl) + comments;
+    }
+    bytes
 }
 
 pub(super) fn too_large(what: &str, limit: usize, advice: &str) -> Error {

@@ -12,7 +12,12 @@ use super::size;
 
 /// Fails unless a command's definitions leave the catalog sound, and within `max_bytes` if they add to it. What the cluster
 /// notes by itself, such as a source's state, can't be refused for its size, and is bounded for each relation.
-pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_bytes: usize) -> Result<()> {
+pub(super) fn check_command(
+    catalog: &Catalog,
+    definitions: &[Definition],
+    max_bytes: usize,
+    is_of_admin: bool,
+) -> Result<()> {
     use Definition::{AddWriterZone, Create, SetAcl, SetColumns, SetComment, SetSchema, SetSettings, SetUser};
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
@@ -27,8 +32,17 @@ pub(super) fn check_command(catalog: &Catalog, definitions: &[Definition], max_b
     }) {
         size::check_change(size::of(&definitions), max_bytes)?;
         let bytes = size::of_catalog(&after);
-        if bytes > max_bytes && bytes > size::of_catalog(catalog) {
-            return Err(size::too_large("the catalog", max_bytes, "drop some views, or give the workers more"));
+        // An admin must be able to take rights from whoever has filled it.
+        let has_reserve = is_of_admin && definitions.iter().all(|it| matches!(it, SetAcl(..) | SetUser(..)));
+        let limit = if has_reserve { size::with_reserve(max_bytes) } else { max_bytes };
+        if bytes > limit && bytes > size::of_catalog(catalog) {
+            return Err(size::too_large(
+                "the catalog",
+                max_bytes,
+                "drop some views or comments, or give the workers more",
+            ));
+        } else if !is_of_admin {
+            size::check_personal(catalog, &after, max_bytes)?;
         }
     }
     check_integrity(&after)

@@ -8,7 +8,7 @@ use super::Catalog;
 use super::name::split;
 use crate::access::{Acl, Principal, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
-use crate::{Result, SqlState};
+use crate::{Error, RelationId, Result, SqlState};
 
 /// What a comment is on: an object, or its column at this index.
 pub type Commented = (Securable, Option<usize>);
@@ -78,6 +78,25 @@ impl Catalog {
         self.acls.get(object).map_or_else(|| Cow::Owned(object.initial_acl()), |acl| Cow::Borrowed(&**acl))
     }
 
+    /// Its own relations and schemas, with the roles and grants of a `later` catalog. They decide who may go on reading.
+    ///
+    /// A relation that is gone by then goes by the one that has taken its place: its owner's with its name. Without such a one,
+    /// nothing shows what was revoked before the drop, so only its owner keeps any privilege.
+    pub fn with_rights_of(&self, later: &Self) -> Self {
+        let mut catalog = Self { users: later.users.clone(), acls: later.acls.clone(), ..self.clone() };
+        for (id, gone) in self.iter().filter(|(id, it)| later.get(*id).is_none() && it.index().is_none()) {
+            let object = Securable::Relation(id);
+            let owner = self.acl(&object).owner.clone();
+            let heir = later.find(&gone.name).map(|(heir, _)| later.acl(&Securable::Relation(heir)).into_owned());
+            let heir = heir.filter(|acl| acl.owner == owner);
+            catalog.set_acl(&object, &heir.unwrap_or_else(|| Acl::new(owner, object.privileges())));
+        }
+        for gone in self.schemas().filter(|it| !later.has_schema(it)).map(|it| Securable::Schema(it.into())) {
+            catalog.set_acl(&gone, &self.acl(&gone));
+        }
+        catalog
+    }
+
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).
     pub fn acls(&self) -> impl Iterator<Item = (&Securable, &Acl)> {
         self.acls.iter().map(|(object, acl)| (object, &**acl))
@@ -86,6 +105,28 @@ impl Catalog {
     /// The texts of `COMMENT ON`.
     pub fn comments(&self) -> &BTreeMap<Commented, Arc<str>> {
         &self.comments
+    }
+
+    /// The comments on one object and on its columns.
+    pub fn comments_on(&self, object: &Securable) -> impl Iterator<Item = (&Commented, &Arc<str>)> {
+        self.comments.range((object.clone(), None)..=(object.clone(), Some(usize::MAX)))
+    }
+
+    /// What the readers of a view are told of an `error` of a relation beneath it. They may have no right to a table's rejected
+    /// values, so those are left out.
+    pub fn error_for_views(&self, beneath: RelationId, error: Error) -> Error {
+        let table = self.get(beneath).filter(|it| it.source.is_some() && error.state == SqlState::DATA_EXCEPTION);
+        let Some((table, rejects)) = table.and_then(|it| Some((it, self.get(it.rejects_id(beneath))?))) else {
+            return error;
+        };
+        let trouble = match table.follows_database() {
+            true => "can't hold a value that upstream has",
+            false => "may be out of date, as it has rejected a message",
+        };
+        let (table, rejects) = (&table.name, &rejects.name);
+        error.state.error(format!(
+            "table \"{table}\" {trouble}. \"{rejects}\" lists it, and a read of the table says what to do"
+        ))
     }
 
     /// What an error calls an object, if that exists.

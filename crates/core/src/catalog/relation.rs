@@ -37,6 +37,11 @@ impl Column {
         Self { name: name.into(), data_type, sql_type: sql_type.into(), not_null: false, default: None }
     }
 
+    /// Whether it gets the next number of its table's counter by default.
+    pub fn is_serial(&self) -> bool {
+        self.default.as_ref().is_some_and(|default| default.starts_with("nextval("))
+    }
+
     /// Whether it is a `timestamp` or a `date`, whose values don't say which time zone they are in.
     pub fn has_local_times(&self) -> bool {
         self.sql_type == "date"

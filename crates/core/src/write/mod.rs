@@ -8,12 +8,13 @@ mod digest;
 mod row_map;
 mod transaction;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, RwLock};
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
 use serde::{Deserialize, Serialize};
 
 pub use self::digest::Digest;
@@ -106,8 +107,8 @@ pub struct Put {
     /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key, or be
     /// a [bag](crate::catalog::Relation::is_bag).
     pub deletes: Vec<bool>,
-    /// For each row, whether its key has a generated number; or empty, if none has. If such a row would replace another,
-    /// nothing is written, and the put fails with `CONFLICT`. It can't come with `deletes`, or with an offset.
+    /// For each row, whether its key must be free, as it has a generated number or its client [only adds](Binding::only_adds); or
+    /// empty, if none must. If such a row would replace another, nothing is written. So any offset must be in one transaction with it.
     pub generated: Vec<bool>,
     /// The names by which its writer found the table and the columns. One that comes with an offset must have none
     /// when it is admitted, as an epoch can't leave it out.
@@ -120,6 +121,22 @@ impl Put {
     /// The insertion of rows by a writer that knows the table by its id.
     pub fn new(table: RelationId, rows: RecordBatch) -> Self {
         Self { table, rows, deletes: Vec::new(), generated: Vec::new(), binding: Binding::default(), ticket: None }
+    }
+
+    /// Has it fail if it would replace a row, other than one that it deletes first. `key` has the columns of its table's key.
+    pub fn demand_free_keys(&mut self, key: &[usize]) -> Result<()> {
+        self.generated = vec![true; self.rows.num_rows()];
+        if self.deletes.contains(&true) {
+            let keys = self.rows.project(key)?;
+            let fields = keys.columns().iter().map(|column| SortField::new(column.data_type().clone()));
+            let (keys, mut deleted) =
+                (RowConverter::new(fields.collect())?.convert_columns(keys.columns())?, HashSet::new());
+            for ((key, &deletes), must_be_free) in keys.iter().zip(&self.deletes).zip(&mut self.generated) {
+                *must_be_free = !deleted.remove(&key) && !deletes;
+                deleted.extend(deletes.then_some(key));
+            }
+        }
+        Ok(())
     }
 
     /// One or more insertions into the same columns of one table, as one.
@@ -228,6 +245,13 @@ pub fn repeated_conflict() -> Error {
 pub fn duplicate_key(table: &Relation) -> Error {
     let name = table.constraint_name();
     SqlState::UNIQUE_VIOLATION.error(format!("duplicate key value violates unique constraint \"{name}\""))
+}
+
+/// The error of a client that [only adds](Binding::only_adds) rows, and has given a key that is taken.
+pub fn may_not_replace() -> Error {
+    SqlState::UNIQUE_VIOLATION.error(
+        "duplicate key value violates the primary key, and replacing a row takes the privilege UPDATE on its table",
+    )
 }
 
 /// The least that a row counts for when writes are cut into epochs, in bytes.

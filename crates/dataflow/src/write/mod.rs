@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
-use seamline_core::write::{Action, BulkWrite, Dml, Put, Replay, Transaction, Write};
+use seamline_core::write::{Action, BulkWrite, Dml, Put, Replay, Transaction, Write, may_not_replace};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
@@ -120,6 +120,7 @@ struct Resolved {
 impl<'a> Writer<'a> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches, rest: &mut Rest) -> Result<Written> {
         let began = Instant::now();
+        let only_adding = Vec::from_iter((0..writes.len()).filter(|&place| writes[place].binding().only_adds()));
         let Dispatched { mut frames, mut outbox, deferred, mut outcomes, dml_places, mut transactions } =
             self.dispatch(writes);
         self.propose(&deferred, &mut frames).await?;
@@ -196,6 +197,11 @@ impl<'a> Writer<'a> {
                 }
             }
             is_overdue = dmls_began.elapsed() > self.host.tuning.timeout;
+        }
+        for place in only_adding {
+            if outcomes[place] == Err(generated::taken()) {
+                outcomes[place] = Err(may_not_replace());
+            }
         }
         self.reservations.end_epoch(self.barrier.commit);
         rest.end_epoch(self.barrier.commit, is_overdue);

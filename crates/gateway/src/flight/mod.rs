@@ -136,8 +136,9 @@ async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Re
     }
 }
 
-/// A decoder for the table in the `path` `[table, producer]`, if `login` may write to it; and the producer's name.
-async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Result<(Decoder, String)> {
+/// A decoder for the table in the `path` `[table, producer]`, if `login` may write to it; the producer's name; and the
+/// premise that it may insert rows.
+async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Result<(Decoder, String, Binding)> {
     let (table, producer) = match path {
         [table, producer] if (1..=MAX_PRODUCER_NAME_BYTES).contains(&producer.len()) => (table, producer),
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
@@ -147,15 +148,11 @@ async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Resul
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) = Some(name::split(table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, table));
     let decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
-    rights(login, &decoder, false).check_rights(&catalog)?;
-    Ok((decoder, producer.clone()))
-}
-
-/// The premise that `login` may send rows to a decoder's table, and if need be `deletes`.
-fn rights(login: &Login, Decoder { target, .. }: &Decoder, deletes: bool) -> Binding {
-    let privileges = if deletes { Privileges::INSERT | Privileges::DELETE } else { Privileges::INSERT };
-    let needs = [Need::usage(name::split(&target.relation.name).0), Need::on(target.table, privileges)];
-    Binding::to_client(&login.clone().into(), needs)
+    let (actor, id) = (login.clone().into(), decoder.target.table);
+    let mut to_insert = Binding::to_client(&actor, [Need::usage(schema), Need::on(id, Privileges::INSERT)]);
+    to_insert.check_rights(&catalog)?;
+    to_insert.merge(Binding::to_insert(&actor, &catalog, id)?);
+    Ok((decoder, producer.clone(), to_insert))
 }
 
 /// Answers the action [`NEXT_OFFSET`].
@@ -167,7 +164,7 @@ async fn next_offset(cluster: &dyn Cluster, login: &Login, arrived: Instant, bod
     }
     let Question { table, producer } = serde_json::from_slice(body)
         .map_err(|_| invalid(format!(r#"the body of {NEXT_OFFSET} must be {{"table": ..., "producer": ...}}"#)))?;
-    let (decoder, producer) = resolve(cluster, login, &[table, producer]).await?;
+    let (decoder, producer, _) = resolve(cluster, login, &[table, producer]).await?;
     let offset = cluster.next_offset(decoder.target.table, &producer, arrived.elapsed()).await?;
     Ok(format!(r#"{{"offset": {offset}}}"#))
 }
@@ -182,9 +179,10 @@ async fn receive(
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
     let first = messages.next().await?.unwrap_or_default();
-    let (mut decoder, name) =
+    let (mut decoder, name, to_insert) =
         resolve(cluster, login, first.flight_descriptor.as_ref().map_or(&[], |it| &it.path)).await?;
-    let [to_insert, to_delete] = [false, true].map(|deletes| rights(login, &decoder, deletes));
+    let mut to_delete = Binding::to_client(&login.clone().into(), [Need::on(decoder.target.table, Privileges::DELETE)]);
+    to_delete.merge(to_insert.clone());
     required.get_or_init(|| to_insert.clone());
     let rights_for = |put: &Put| if put.deletes.contains(&true) { &to_delete } else { &to_insert };
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.

@@ -24,24 +24,22 @@ use crate::gateway::Gateway;
 use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 use crate::registry::Registry;
-use crate::session::{Notice, Settings, WARNING};
+use crate::session::Settings;
 
 /// How long a connection waits to learn whether the cluster is open.
 const OPEN_TIMEOUT: Duration = Duration::from_millis(500);
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
-const OPEN: &str = "this cluster has no users, so anyone on its network is an admin: CREATE USER closes it, and so does \
-    starting its workers with --admin-password-file";
 
 /// Serves SQL clients until dropped, which closes their connections.
 pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let (is_exposed, lobby) = (port.is_exposed, Lobby::within(gateway.memory_bytes));
+    let lobby = Lobby::within(gateway.memory_bytes);
     port.serve("postgresql", lobby, move |socket, tls, visit| {
-        Account::open(Kind::Client).run(serve(socket, tls, visit, is_exposed, gateway.clone()))
+        Account::open(Kind::Client).run(serve(socket, tls, visit, gateway.clone()))
     })
     .await
 }
 
-async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool, gateway: Arc<Gateway>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gateway>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
@@ -55,9 +53,6 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, is_exposed: bool
         let registration = gateway.sessions.register(login.name())?;
         wire.welcome();
         wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
-        if is_exposed && matches!(login, Login::Anonymous) {
-            wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
-        }
         let terminated = registration.terminated();
         // Boxed, so that its state takes no memory before a login.
         let serving = Box::pin(Connection::new(&mut wire, &gateway, login, settings, registration).serve(gate, visit));

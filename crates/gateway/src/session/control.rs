@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use futures::{StreamExt, stream};
 use seamline_core::{Result, SqlState, ipc};
-use seamline_sql::{Control, Field, Type, is_restoring};
+use seamline_sql::{Control, Field, Type};
 
 use super::settings::on_or_off;
 use super::{Block, Interrupt, Response, Rows, Session};
@@ -21,8 +21,7 @@ impl Session {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => {
                 // A dump's script changes its user only to repeat a grant that another than the owner has made.
-                let is_grantor = name == "session_authorization"
-                    && is_restoring(|name| self.settings.get(name).ok().map(String::from));
+                let is_grantor = name == "session_authorization" && self.settings.is_restoring();
                 let name = if is_grantor { "role" } else { name };
                 self.settings_mut().set(name, value.as_deref(), local)?;
                 if name == "role" && self.settings.role().is_some() {
@@ -38,8 +37,9 @@ impl Session {
                 self.commit();
             }
             Control::Fetch { ref cursor, count, ref timeout } => {
-                let binding = self.cursors.binding(cursor)?;
-                interrupt.guard(self.confirm(&binding)).await?;
+                let permit = self.cursors.permit(cursor)?;
+                interrupt.guard(self.confirm(permit.as_ref())).await?;
+                self.permit = permit;
                 return self.cursors.fetch(cursor, count, timeout.as_deref()).map(Response::Rows);
             }
             Control::Close(ref cursor) => self.cursors.close(cursor.as_deref())?,

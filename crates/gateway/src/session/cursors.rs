@@ -7,13 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use seamline_core::binding::Binding;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::Field;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::interrupt::until;
+use super::rights::Permit;
 use super::rows::Rows;
 use super::settings::duration;
 
@@ -29,7 +29,7 @@ struct Cursor {
     is_live: bool,
     rows: Arc<Mutex<Rows>>,
     /// That of its `DECLARE`, whose rights each `FETCH` takes too.
-    binding: Binding,
+    permit: Option<Permit>,
     hold: bool,
     /// How many savepoints its transaction had made when it was declared.
     savepoints_made: usize,
@@ -58,11 +58,18 @@ impl Cursors {
         }
     }
 
-    pub(super) fn declare(&mut self, name: String, hold: bool, savepoints_made: usize, rows: Rows, binding: Binding) {
+    pub(super) fn declare(
+        &mut self,
+        name: String,
+        hold: bool,
+        savepoints_made: usize,
+        rows: Rows,
+        permit: Option<Permit>,
+    ) {
         let (fields, is_live, rows) = (rows.fields.clone(), rows.is_live, Arc::new(Mutex::new(rows)));
         self.0.insert(
             name,
-            Cursor { fields, is_live, rows, binding, hold, savepoints_made, is_held: false, is_fetched: false },
+            Cursor { fields, is_live, rows, permit, hold, savepoints_made, is_held: false, is_fetched: false },
         );
     }
 
@@ -70,8 +77,8 @@ impl Cursors {
         self.0.get(name).map(|cursor| &*cursor.fields).ok_or_else(|| undefined(name))
     }
 
-    pub(super) fn binding(&self, name: &str) -> Result<Binding> {
-        self.0.get(name).map(|cursor| cursor.binding.clone()).ok_or_else(|| undefined(name))
+    pub(super) fn permit(&self, name: &str) -> Result<Option<Permit>> {
+        self.0.get(name).map(|cursor| cursor.permit.clone()).ok_or_else(|| undefined(name))
     }
 
     /// The next `count` rows, or as many as have come within `timeout`.

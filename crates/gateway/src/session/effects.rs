@@ -87,7 +87,8 @@ impl Session {
 
     async fn signal(&mut self, target: &SessionStatus, signal: Signal) -> Result<bool> {
         if target.user != self.login.name() {
-            self.confirm(&self.binding_to([Need::Role(Role::Admin)])).await?;
+            let latest = self.cluster.unconfirmed_snapshot().await?;
+            self.binding_to([Need::Role(Role::Admin)]).check_rights(latest.catalog())?;
         }
         self.cluster.signal(target, signal).await
     }

@@ -88,7 +88,7 @@ impl Session {
         self.check_load(target.table)?;
         let staging = Staging::create(&self.cluster, &target.relation, self.holds_changes()).await?;
         let Target { table, relation, binding, .. } = target.clone();
-        Ok(Load { staging, table, relation, binding, has_generated_keys: false, rows: 0 })
+        Ok(Load { staging, table, relation, has_generated_keys: binding.only_adds(), binding, rows: 0 })
     }
 
     /// Stages rows after all earlier ones, and gives them their serial numbers.

@@ -7,24 +7,27 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
+use seamline_core::binding::Binding;
 use seamline_core::cluster::Snapshot;
 use seamline_core::{Catalog, Result};
 use seamline_sql::{Context, LookupPlan, Parsed, Query, Type};
 
-use super::{Parameter, Rows, Session, Settings};
+use super::{Parameter, Permit, Rows, Session, Settings};
 use crate::counters::COUNTERS;
 use crate::guard::{compute_nearby, out_of_line};
 
 /// The most plans that a session keeps.
 const MAX_PLANS: usize = 64;
 
+type Key = (Arc<str>, Vec<Type>);
+
 #[derive(Default)]
 pub struct PlanCache {
     catalog: Weak<Catalog>,
     /// While this holds them, any change to the session's is made to a copy.
     settings: Option<Arc<Settings>>,
-    /// By a query's text and its parameters' types.
-    plans: HashMap<(Arc<str>, Vec<Type>), Cached>,
+    /// By a query's text and its parameters' types. Each has the rights that it takes.
+    plans: HashMap<Key, (Cached, Arc<Binding>)>,
 }
 
 #[derive(Clone)]
@@ -43,7 +46,7 @@ impl PlanCache {
     }
 }
 
-fn key(parsed: &Parsed, parameters: &[Parameter]) -> Option<(Arc<str>, Vec<Type>)> {
+fn key(parsed: &Parsed, parameters: &[Parameter]) -> Option<Key> {
     Some((parsed.text_of_plan()?.clone(), parameters.iter().map(|(ty, _)| *ty).collect()))
 }
 
@@ -58,7 +61,7 @@ impl Session {
     ) -> Result<Option<RecordBatch>> {
         let Some(plan) = query.as_lookups(snapshot.catalog()) else { return Ok(None) };
         let rows = plan.run(snapshot, &[]).await?;
-        if let Some(key) = key(parsed, parameters).filter(|_| rows.is_some()) {
+        if let Some((key, permit)) = key(parsed, parameters).filter(|_| rows.is_some()).zip(self.permit.as_ref()) {
             if !self.plans.is_for(snapshot.catalog(), &self.settings) {
                 let (catalog, settings) = (Arc::downgrade(snapshot.catalog()), Some(self.settings.clone()));
                 self.plans = PlanCache { catalog, settings, plans: HashMap::new() };
@@ -66,10 +69,10 @@ impl Session {
             let plans = &mut self.plans.plans;
             if plans.len() >= MAX_PLANS && !plans.contains_key(&key) {
                 // Texts with literals come once each, and are the first to go.
-                let has_unrepeated = plans.values().any(|it| matches!(it, Cached::Seen));
-                plans.retain(|_, it| has_unrepeated && !matches!(it, Cached::Seen));
+                let has_unrepeated = plans.values().any(|(it, _)| matches!(it, Cached::Seen));
+                plans.retain(|_, (it, _)| has_unrepeated && !matches!(it, Cached::Seen));
             }
-            plans.entry(key).or_insert(Cached::Seen);
+            plans.entry(key).or_insert((Cached::Seen, permit.binding.clone()));
         }
         Ok(rows)
     }
@@ -78,7 +81,8 @@ impl Session {
     pub(super) async fn look_up_again(&mut self, parsed: &Parsed, parameters: &[Parameter]) -> Result<Option<Rows>> {
         let reads_latest = self.transaction().held.is_empty() && !self.transaction().reads_one_epoch();
         let Some(key) = key(parsed, parameters).filter(|_| reads_latest) else { return Ok(None) };
-        let Some(mut cached @ (Cached::Seen | Cached::Generic(_))) = self.plans.plans.get(&key).cloned() else {
+        let Some((mut cached @ (Cached::Seen | Cached::Generic(_)), binding)) = self.plans.plans.get(&key).cloned()
+        else {
             return Ok(None);
         };
         let snapshot = self.snapshot().await?;
@@ -92,11 +96,12 @@ impl Session {
             cached = out_of_line(|| compute_nearby(true, planning))
                 .await?
                 .map_or(Cached::Custom, |it| Cached::Generic(it.into()));
-            self.plans.plans.insert(key, cached.clone());
+            self.plans.plans.insert(key, (cached.clone(), binding.clone()));
         }
         let Cached::Generic(plan) = cached else { return Ok(None) };
         let Some(rows) = plan.run(&*snapshot, parameters).await? else { return Ok(None) };
         COUNTERS.statements.inc();
+        self.permit = Some(Permit { binding, catalog: snapshot.catalog().clone() });
         (self.recent, self.transaction().has_statements) = (None, true);
         self.transaction().now(&*snapshot);
         Rows::whole(plan.fields().to_vec(), rows).map(Some)

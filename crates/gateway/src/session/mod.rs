@@ -54,6 +54,7 @@ pub use self::interrupt::Interrupt;
 pub use self::load::part_bytes;
 use self::lookups::PlanCache;
 pub use self::recount::{Place, Recounts};
+pub use self::rights::Permit;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 use self::temporary::TemporarySchema;
@@ -128,6 +129,8 @@ pub struct Session {
     transaction: Option<Transaction>,
     cursors: Cursors,
     plans: PlanCache,
+    /// See [`Self::take_permit`].
+    permit: Option<Permit>,
     temporary: TemporarySchema,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
@@ -161,6 +164,7 @@ impl Session {
             transaction: None,
             cursors: Cursors::default(),
             plans: PlanCache::default(),
+            permit: None,
             recent: None,
             is_last: false,
         }
@@ -254,7 +258,7 @@ impl Session {
         is_last: bool,
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        self.is_last = is_last;
+        (self.is_last, self.permit) = (is_last, None);
         self.admit(parsed)?;
         let found = interrupt.guard(std::pin::pin!(self.look_up_again(parsed, &parameters))).await?;
         match found {
@@ -337,7 +341,7 @@ impl Session {
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
-                self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?, binding);
+                self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?, self.permit.take());
             }
             Statement::Mutation(mutation) => {
                 let computing = mutation.evaluate(self.cluster.clone(), snapshot, self.serials(), self.take_claim());
@@ -377,6 +381,11 @@ impl Session {
             Statement::CreateSource { .. } if is_in_block => {
                 return Err(refusal("create a table with a connector"));
             }
+            // It would take its destination from the original, and empty that.
+            Statement::CreateSink(sink, _) if self.settings.is_restoring() => self.warn(WARNING.error(format!(
+                "sink \"{}\" is not created by a dump's script: run its statement yourself, once its rows are there",
+                sink.name
+            ))),
             Statement::CreateSink(..) if is_in_block => return Err(refusal("create a sink")),
             Statement::CreateSink(mut relation, options) => {
                 let catalog = snapshot.catalog().clone();
@@ -541,6 +550,7 @@ impl Session {
     /// Ends a request, after [`Self::commit_request`] or [`Self::fail`].
     pub fn end_request(&mut self) {
         self.cursors.end_request();
+        self.permit = None;
         self.registration.note_change(false);
         if self.block() == Block::Outside {
             self.commit();

@@ -1,5 +1,7 @@
 //! Who a session acts as, and the checks of its statements' [rights](seamline_core::rights).
 
+use std::sync::Arc;
+
 use seamline_core::access::AccessChange;
 use seamline_core::binding::Binding;
 use seamline_core::cluster::Command;
@@ -11,6 +13,13 @@ use seamline_sql::Statement;
 use super::settings::Settings;
 use super::{Planned, Session};
 
+/// The rights that a statement took, and the committed catalog that it read. Its rows are handed over only while those hold.
+#[derive(Clone)]
+pub struct Permit {
+    pub(super) binding: Arc<Binding>,
+    pub(super) catalog: Arc<Catalog>,
+}
+
 impl Session {
     pub(super) fn actor(&self) -> Actor {
         Actor { login: self.login.clone(), role: self.settings.role().map(String::from) }
@@ -21,13 +30,30 @@ impl Session {
         Binding::to_client(&self.actor(), needs)
     }
 
-    /// Fails unless a binding's client has its rights as of the latest commit. For what goes on reading an earlier one.
-    pub async fn confirm(&mut self, binding: &Binding) -> Result<()> {
-        binding.check_rights(self.cluster.unconfirmed_snapshot().await?.catalog())
+    /// That of the statement that has just been planned, or has fetched from a cursor.
+    pub fn take_permit(&mut self) -> Option<Permit> {
+        self.permit.take()
     }
 
-    /// Fails unless the client may run a statement that was bound against `catalog`. Every statement passes this, each time.
-    pub(super) async fn authorize(&mut self, planned: &Planned, catalog: &Catalog) -> Result<()> {
+    /// Fails unless its client exists as of the latest commit, and has the rights of any `permit`. For what goes on reading an
+    /// earlier commit.
+    pub async fn confirm(&mut self, permit: Option<&Permit>) -> Result<()> {
+        let latest = self.cluster.unconfirmed_snapshot().await?.catalog().clone();
+        match permit {
+            None => self.binding_to([]).check_rights(&latest),
+            Some(Permit { binding, catalog }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
+            Some(Permit { binding, catalog }) => binding.check_rights(&catalog.with_rights_of(&latest)),
+        }
+    }
+
+    /// Fails unless the client may run a statement that was bound against `catalog`, which is the `committed` one with its
+    /// transaction's changes. Every statement passes this, each time.
+    pub(super) async fn authorize(
+        &mut self,
+        planned: &Planned,
+        catalog: &Catalog,
+        committed: &Arc<Catalog>,
+    ) -> Result<()> {
         planned.binding.check_rights(catalog)?;
         if let Statement::Command(command) | Statement::CreateView(command) = &planned.statement {
             self.actor().rights(catalog)?.authorize(command)?;
@@ -35,7 +61,12 @@ impl Session {
                 Settings::default().set(name, Some(value), false)?;
             }
         }
-        if self.transaction().pin.is_some() { self.confirm(&planned.binding).await } else { Ok(()) }
+        let permit = Permit { binding: Arc::new(planned.binding.clone()), catalog: committed.clone() };
+        if self.transaction().pin.is_some() {
+            self.confirm(Some(&permit)).await?;
+        }
+        self.permit = Some(permit);
+        Ok(())
     }
 
     /// Fails unless the client may act as the role that it has just set.

@@ -236,6 +236,11 @@ impl Settings {
         set.map(String::as_str).filter(|&role| role != "none")
     }
 
+    /// Whether they are those of a script of `pg_dump`.
+    pub fn is_restoring(&self) -> bool {
+        seamline_sql::is_restoring(|name| self.get(name).ok().map(String::from))
+    }
+
     pub fn application_name(&self) -> &str {
         self.value("application_name")
     }

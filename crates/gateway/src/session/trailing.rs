@@ -77,7 +77,7 @@ impl Session {
                 continue;
             }
             let mut planned = planned?;
-            self.authorize(&planned, &catalog).await?;
+            self.authorize(&planned, &catalog, snapshot.catalog()).await?;
             self.transaction().held.admit(&planned.statement, parsed.tag(), &catalog)?;
             if matches!(planned.statement, Statement::Command(Command::AdoptSources)) && !self.has_read_its_epoch() {
                 let deadline = *adopting_deadline.get_or_insert_with(|| Instant::now() + MAX_DETACHING);

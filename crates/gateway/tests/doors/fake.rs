@@ -22,7 +22,7 @@ use seamline_core::cluster::{
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::{HIDDEN_KEY, Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, ipc};
-use seamline_gateway::{Gateway, Port};
+use seamline_gateway::{FirstLogin, Gateway, Port};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::{AsyncMessage, NoTls, SimpleQueryMessage};
@@ -68,7 +68,15 @@ impl Fake {
     }
 
     pub fn gateway(&self) -> Arc<Gateway> {
-        Gateway::new(Arc::new(self.clone()), one_thread(), None, Default::default(), Default::default(), 1 << 30, 1)
+        Gateway::new(
+            Arc::new(self.clone()),
+            one_thread(),
+            FirstLogin::Anyone,
+            Default::default(),
+            Default::default(),
+            1 << 30,
+            1,
+        )
     }
 
     pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {
@@ -316,7 +324,7 @@ impl Client {
 pub async fn port() -> (Port, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    (Port::new(listener, None, false), address)
+    (Port::new(listener, None), address)
 }
 
 /// A runtime for queries, which any one of them can take up entirely.

@@ -19,9 +19,10 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
+use seamline_core::binding::Binding;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
-use seamline_core::write::{Put, Write};
+use seamline_core::write::{Put, Transaction, Write};
 use seamline_core::{Epoch, Error, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,8 @@ struct Position {
     offset: Offset,
     /// Whether a batch has been admitted since producers were last counted. None until the first.
     has_sent: Option<bool>,
+    /// Held while an epoch may yet refuse the batch after `offset`: see [`AtHome::admit_if_new`].
+    undecided: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// What a home answers: `Opened` with the last offset admitted, `Admitted` to each batch, and later `Acknowledged` to each that it took.
@@ -161,15 +164,17 @@ impl Shared {
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
         let offset = digests::committed_offset(&*snapshot, key.0, &key.1).await?;
-        let Position { newest_stream: newest, offset: page, .. } =
+        let Position { newest_stream: newest, undecided, .. } =
             (assignment.producers.positions.lock().entry(key.clone()))
                 .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
-                .or_insert(Position { newest_stream: stream, offset, has_sent: None })
+                .or_insert(Position { newest_stream: stream, offset, has_sent: None, undecided: Arc::default() })
                 .clone();
         if newest > stream && newest.number < stream.number {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
             return Err(SqlState::FENCED.error(reason));
         }
+        drop(undecided.lock().await);
+        let page = assignment.producers.positions.lock()[&key].offset.clone();
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
         Ok(AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None })
     }
@@ -218,6 +223,7 @@ pub(super) async fn confirm_home(snapshots: &Snapshots, assignment: &WorkerAssig
     if snapshot.generation == assignment.terms.generation { Ok(snapshot) } else { Err(recovering()) }
 }
 
+#[derive(Clone)]
 struct AtHome {
     assignment: Arc<WorkerAssignment>,
     snapshots: Arc<Snapshots>,
@@ -247,6 +253,7 @@ impl Producer for AtHome {
 impl AtHome {
     async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         let StreamBatch { mut put, digest } = batch;
+        let only_adds = put.binding.only_adds();
         // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
         let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
         std::mem::take(&mut put.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
@@ -255,6 +262,11 @@ impl AtHome {
         if offset == next {
             if self.assignment.terms.suspects_damage {
                 self.snapshots.try_put(&put).await?;
+            }
+            if let Some(table) = catalog.get(put.table).filter(|_| only_adds) {
+                put.demand_free_keys(table.key())?;
+                // In a task of its own, so that the position learns the outcome even if the stream ends meanwhile.
+                return tokio::spawn(self.clone().admit_if_new(put, digest)).await.map_err(|_| recovering())?;
             }
             return self.admit(put, Some(digest)).await;
         }
@@ -299,6 +311,38 @@ impl AtHome {
             return Err(SqlState::FENCED.error(format!("a newer stream of producer \"{name}\" has taken over")));
         }
         Ok(&mut position.offset)
+    }
+
+    /// Admits the next batch of a producer that may replace no row. Its epoch can refuse it, so it is one transaction with its
+    /// offset, and the producer's position moves only once that has passed.
+    async fn admit_if_new(self, put: Put, digest: Digest) -> Result<Acknowledgement> {
+        let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
+        let undecided = assignment.producers.positions.lock()[&self.key].undecided.clone();
+        let _undecided = undecided.lock().await;
+        loop {
+            let capacity = assignment.inbox.capacity_for(&[Write::Put(put.clone())]).await?;
+            let last = self.own_offset(&mut assignment.producers.positions.lock())?.clone();
+            let (mut next, mut puts) = (last.clone(), vec![put.clone()]);
+            puts.extend(digests::advance(*table, name, &mut next, digest));
+            puts.push(offsets::put(*table, name, &next));
+            let transaction = Transaction { puts, binding: Binding::to_free_keys(), ..Transaction::default() };
+            // The last offset keeps it behind any earlier batches that still wait.
+            let offsets = Vec::from_iter((last.last > 0).then(|| (*table, name.clone(), last)));
+            let pending = assignment
+                .inbox
+                .admit_batch(capacity, Batch { writes: vec![Write::Transaction(transaction)], offsets });
+            assignment.inbox.hasten();
+            match pending.receipt().await? {
+                (Err(error), _) if error.state == SqlState::POSTPONED => {}
+                (Err(error), _) => return Err(error),
+                (Ok(_), epoch) => {
+                    assignment.producers.positions.lock().entry(self.key.clone()).and_modify(|it| it.offset = next);
+                    return Ok(Box::pin(async move {
+                        if assignment.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }
+                    }));
+                }
+            }
+        }
     }
 
     /// Admits the next batch, which has this `digest`; or without one, a repeat.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use seamline_gateway::Port;
+use seamline_gateway::{FirstLogin, Port};
 use seamline_node::{Environment, Tcp};
 use seamline_store::log::CommitLog;
 use seamline_store::{Bucket, forget_store};
@@ -67,7 +67,7 @@ struct Footing {
     ports: Ports,
     /// For SQL, Flight and HTTP.
     doors: [Port; 3],
-    admin_password: Option<String>,
+    first_login: FirstLogin,
     peer_address: String,
     bucket: Bucket,
     environment: Environment,
@@ -78,8 +78,7 @@ impl Identity {
     fn settle(&self, default_port: u16, peers: &Handle, clients: &Handle) -> Result<Footing> {
         let keys = self.access.keys()?;
         self.access.weaknesses(&keys).into_iter().for_each(|weakness| tracing::warn!("{weakness}"));
-        let is_exposed = self.access.is_exposed(&keys);
-        let Keys { secret, admin_password, tls } = keys;
+        let Keys { secret, first_login, tls } = keys;
         lock::hold(&self.dir)?;
         if self.accept_rollback {
             tracing::warn!("with --accept-rollback, this node serves whatever is in its store: leave it out next time");
@@ -91,7 +90,7 @@ impl Identity {
 
         let door = |listener| {
             let _context = clients.enter();
-            anyhow::Ok(Port::new(TcpListener::from_std(listener)?, tls.clone().map(|tls| tls.server), is_exposed))
+            anyhow::Ok(Port::new(TcpListener::from_std(listener)?, tls.clone().map(|tls| tls.server)))
         };
         let doors = [door(sql)?, door(flight)?, door(http)?];
 
@@ -114,7 +113,7 @@ impl Identity {
             hooks: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");
-        Ok(Footing { ports, doors, admin_password, peer_address, bucket, environment })
+        Ok(Footing { ports, doors, first_login, peer_address, bucket, environment })
     }
 }
 

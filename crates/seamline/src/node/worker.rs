@@ -54,7 +54,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
         process::processor_time,
     );
     let sources = Pool::Sources.start(threads)?;
-    let Footing { ports, doors: [sql, flight, http], admin_password, peer_address, bucket, environment } =
+    let Footing { ports, doors: [sql, flight, http], first_login, peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle(), clients.handle())?;
     let cache = identity.dir.join("cache");
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
@@ -100,7 +100,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
         let gateway = Gateway::new(
             Arc::new(worker.clone()),
             queries.handle().clone(),
-            admin_password,
+            first_login,
             vault,
             external,
             resources.memory,

@@ -153,6 +153,8 @@ pub struct Binder<'a> {
     pub binding: RefCell<Binding>,
     /// The rights that the statement takes, as far as it is bound. Those of stored SQL follow from the catalog.
     pub needs: RefCell<Vec<Need>>,
+    /// The rights by which system views show it more, also through stored SQL. Their rows are of the present in any transaction.
+    pub needs_to_see: Vec<Need>,
     ids: Ids,
     /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
     volatile_calls: BTreeMap<Location, Scalar>,
@@ -254,6 +256,7 @@ impl<'a> Binder<'a> {
             search_path: names::lookup_path(context),
             binding: RefCell::default(),
             needs: RefCell::default(),
+            needs_to_see: Vec::new(),
             ids,
             volatile_calls: BTreeMap::new(),
             outermost_select: None,
@@ -307,12 +310,14 @@ impl<'a> Binder<'a> {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let style = copy::style_of_files(path, options, &target)?;
                 self.add_defaults(&mut target)?;
+                self.need_to_replace(&mut target)?;
                 Statement::CopyFiles(CopyFiles { target, path: path.clone(), style })
             }
             Syntax::Copy { table, columns, path: None, options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let style = copy::style(options, copy::Copied::Into(&target))?;
                 self.add_defaults(&mut target)?;
+                self.need_to_replace(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })
             }
             Syntax::CopyOut(rows, options) => {
@@ -386,6 +391,7 @@ impl<'a> Binder<'a> {
             Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
+                    relation.index().into_iter().for_each(|index| self.need(Need::on(index.on, Privileges::SELECT)));
                     Explain::View(relation, options.figures())
                 }
                 _ => unreachable!("nothing else is parsed after EXPLAIN"),
@@ -399,6 +405,10 @@ impl<'a> Binder<'a> {
             }
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?)?),
             Syntax::ShowCreateFunction(name) => Statement::Query(self.show_create(self.existing_function(name)?)?),
+            Syntax::DumpFunction(oid) => Statement::Query(self.dump_function(oid)?),
+            Syntax::TransferFunction { name, parameters, to } => {
+                Statement::Command(self.transfer_function(name, parameters.as_deref(), to)?)
+            }
             Syntax::CreateFunction(function) => Statement::Command(self.create_function(function)?),
             Syntax::DropFunction { name, parameters, if_exists, cascade } => {
                 Statement::Command(self.drop_function(name, parameters.as_deref(), *if_exists, *cascade)?)
@@ -549,6 +559,7 @@ impl<'a> Binder<'a> {
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
         self.tells_epoch |= binder.tells_epoch;
+        self.needs_to_see.extend(binder.needs_to_see);
         bound
     }
 

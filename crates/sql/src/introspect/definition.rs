@@ -201,6 +201,12 @@ pub fn view_statement(view: &Relation, query: &str, zone: Option<&str>) -> Strin
     format!("CREATE {noun} {name} ({}){with} AS\n{query}", columns(view, view.visible()))
 }
 
+/// The statement that would create a relation again, but for any secrets, if it is a sink. `name` writes the names of relations.
+pub fn sink_statement(relation: &Relation, catalog: &Catalog, name: fn(&str) -> String) -> Option<String> {
+    let (sink, from) = (relation.sink.as_ref()?, catalog.get(relation.needs().next()?)?);
+    Some(format!("CREATE SINK {} FROM {} WITH ({sink})", name(&relation.name), name(&from.name)))
+}
+
 /// The statement that would create a table, an index or a sink again, but for any secrets. It names the time zones of a retention,
 /// unless both that and the session that asks are in UTC.
 pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
@@ -218,8 +224,8 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
             columns(on, index.listed())
         );
     }
-    if let Some((sink, from)) = relation.sink.as_ref().zip(relation.needs().next().and_then(|id| catalog.get(id))) {
-        return format!("{start} FROM {} WITH ({sink})", quote_relation(&from.name));
+    if let Some(statement) = sink_statement(relation, catalog, quote_relation) {
+        return statement;
     }
     let key = relation.key();
     let lines = relation.visible().into_iter().map(|index| {
@@ -250,8 +256,4 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
 /// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
 pub fn serial_default(table: &str, column: &str) -> String {
     format!("nextval('{}'::regclass)", quote_relation(&format!("{table}_{column}_seq")).replace('\'', "''"))
-}
-
-pub fn is_serial(column: &Column) -> bool {
-    column.default.as_ref().is_some_and(|default| default.starts_with("nextval("))
 }

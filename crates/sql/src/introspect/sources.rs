@@ -31,17 +31,19 @@ pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, String>
     let probe = async |id| {
         // The streams are not polled, so this reads no rows of a sound table.
         let error = timeout(DEADLINE, snapshot.read(everything(id, Vec::new()))).await.ok()?.err()?;
-        [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state).then_some((id, error.message))
+        [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state).then_some((id, error))
     };
     let mut errors = BTreeMap::from_iter(join_all(tables(snapshot).map(probe)).await.into_iter().flatten());
+    let catalog = snapshot.catalog();
     if errors.is_empty() {
-        return errors;
+        return BTreeMap::new();
     }
-    for (id, view) in snapshot.catalog().in_dependency_order() {
-        let inherited = view.upstream().iter().find_map(|upstream| errors.get(upstream)).cloned();
+    for (id, view) in catalog.in_dependency_order() {
+        let inherited =
+            view.upstream().into_iter().find_map(|it| Some(catalog.error_for_views(it, errors.get(&it)?.clone())));
         errors.extend(inherited.map(|error| (id, error)));
     }
-    errors
+    errors.into_iter().map(|(id, error)| (id, error.message)).collect()
 }
 
 /// What each table's source has rejected.

@@ -1,5 +1,7 @@
 //! `GRANT`, `REVOKE`, `ALTER DEFAULT PRIVILEGES`, and the statements about all that a role owns.
 
+use std::collections::BTreeSet;
+
 use datafusion::sql::sqlparser::ast::ObjectName;
 use seamline_core::access::{AccessChange, Granted, Named, Privileges, RoleName};
 use seamline_core::cluster::Command;
@@ -29,7 +31,7 @@ impl Reader<'_> {
         }
         let syntax = self.grant_privileges(revokes, |reader| {
             Ok(if reader.eat("all tables in schema") {
-                let schemas = reader.list(Self::schema_name)?;
+                let schemas = BTreeSet::from_iter(reader.list(Self::schema_name)?);
                 (Objects::Others(schemas.into_iter().map(Named::RelationsIn).collect()), "relation")
             } else if reader.eat("all sequences in schema") {
                 // There are none. A serial column takes no privilege but INSERT.

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
-use super::{NewColumn, Reader, Syntax, reparse};
+use super::{Control, Edits, NewColumn, Reader, Syntax, print, reparse};
 use crate::error::{INVALID_FUNCTION_DEFINITION, refuse};
 
 /// What PostgreSQL's planner is told of a function. Here the body takes the place of each call, and so speaks for itself.
@@ -19,6 +19,9 @@ const HINTS: [&str; 8] = [
     "called on null input",
     "security invoker",
 ];
+
+/// The setting with the query that `pg_dump` has prepared, of which `$1` is a function.
+pub const FUNCTION_QUERY: &str = "pg_dump.function_query";
 
 /// What precedes the expression in a [stored definition](NewFunction::definition).
 pub const RETURN: &str = "\nRETURN ";
@@ -37,11 +40,12 @@ pub struct NewFunction {
 /// What follows a function's parameters.
 pub struct FunctionBody {
     pub returns: DataType,
+    written_type: String,
     /// Whether a NULL argument gives NULL.
     pub is_strict: bool,
     pub expr: Expr,
     /// That as it was written.
-    text: String,
+    pub text: String,
     is_quoted: bool,
 }
 
@@ -49,6 +53,11 @@ impl FunctionBody {
     /// Reads a [stored](NewFunction::definition) one.
     pub fn parse(definition: &str) -> Result<Self> {
         Reader::new(definition)?.function_body()
+    }
+
+    /// Its result's type, as text for other programs.
+    pub fn returns_as_printed(&self) -> String {
+        print(&self.written_type, Edits::default())
     }
 }
 
@@ -65,6 +74,22 @@ impl Reader<'_> {
         let (if_exists, name, parameters) = (self.eat("if exists"), self.name()?, self.function_parameters()?);
         refuse([(self.parser.consume_token(&Token::Comma), "dropping several functions at once")])?;
         Ok(Syntax::DropFunction { name, parameters, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") })
+    }
+
+    pub(super) fn alter_function(&mut self) -> Result<Syntax> {
+        let (name, parameters) = (self.name()?, self.function_parameters()?);
+        refuse([(!self.eat("owner to"), "ALTER FUNCTION, other than OWNER TO,")])?;
+        Ok(Syntax::TransferFunction { name, parameters, to: self.role_name()? })
+    }
+
+    /// What follows `PREPARE dumpFunc`. `pg_dump` reads functions' definitions with that query, which is kept as a setting.
+    pub(super) fn prepare_function_query(&mut self) -> Result<Syntax> {
+        self.function_parameters()?;
+        self.expect("as")?;
+        let first = self.parser.index();
+        self.with(Parser::parse_query)?;
+        let (name, value) = (FUNCTION_QUERY.into(), Some(self.text_from(first).into()));
+        Ok(Syntax::Control(Control::Set { name, value, local: false }))
     }
 
     /// A list of parameters, if one comes next.
@@ -103,14 +128,16 @@ impl Reader<'_> {
         if !self.eat("returns") {
             return Err(INVALID_FUNCTION_DEFINITION.error("function result type must be specified"));
         }
+        let first = self.parser.index();
         let (returns, mut is_strict, mut quoted) = (self.with(Parser::parse_data_type)?, false, None);
+        let written_type = self.text_from(first).into();
         // The type is stored as it prints, which is without the quotes of its modifiers.
         let printed = reparse(&returns.to_string(), |parser| parser.parse_data_type());
         refuse([(printed.as_ref() != Ok(&returns), &format!("type {returns}"))])?;
         while !self.at_end() {
             if self.eat("return") {
                 let (expr, text) = self.written_expr()?;
-                return Ok(FunctionBody { returns, is_strict, expr, text, is_quoted: false });
+                return Ok(FunctionBody { returns, written_type, is_strict, expr, text, is_quoted: false });
             } else if self.eat("language") {
                 refuse([(!self.value()?.eq_ignore_ascii_case("sql"), "a function in a language other than SQL")])?;
             } else if self.eat("strict") || self.eat("returns null on null input") {
@@ -141,6 +168,6 @@ impl Reader<'_> {
             refuse([(body.parser.peek_token_ref().token != Token::EOF, MORE)]).map(|()| written)
         };
         let (expr, text) = read().map_err(|error| seamline_core::Error { position: None, ..error })?;
-        Ok(FunctionBody { returns, is_strict, expr, text, is_quoted: true })
+        Ok(FunctionBody { returns, written_type, is_strict, expr, text, is_quoted: true })
     }
 }

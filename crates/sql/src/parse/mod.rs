@@ -34,7 +34,7 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::function::{FunctionBody, NewFunction, RETURN};
+pub use self::function::{FUNCTION_QUERY, FunctionBody, NewFunction, RETURN};
 pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
@@ -117,7 +117,15 @@ pub enum Syntax {
         if_exists: bool,
         cascade: bool,
     },
+    /// `ALTER FUNCTION ... OWNER TO`.
+    TransferFunction {
+        name: ObjectName,
+        parameters: Option<Vec<NewColumn>>,
+        to: RoleName,
+    },
     ShowCreateFunction(ObjectName),
+    /// `EXECUTE` of the [`FUNCTION_QUERY`], with its argument.
+    DumpFunction(Box<ast::Expr>),
     /// Of a query, or of the creation of a view or an index.
     Explain(Box<Syntax>, ExplainOptions),
     ExplainExisting(ObjectName, ExplainOptions),
@@ -339,6 +347,11 @@ impl<'a> Reader<'a> {
             }
             _ if let Some(replace) = self.eat_create("function") => ("CREATE FUNCTION", self.create_function(replace)?),
             _ if self.eat("drop function") => ("DROP FUNCTION", self.drop_function()?),
+            _ if self.eat("alter function") => ("ALTER FUNCTION", self.alter_function()?),
+            _ if self.eat("prepare dumpfunc") => ("PREPARE", self.prepare_function_query()?),
+            _ if self.eat("execute dumpfunc") => {
+                ("SELECT", Syntax::DumpFunction(self.with(Parser::parse_expr)?.into()))
+            }
             _ if self.eat("create sink") => ("CREATE SINK", self.create_sink()?),
             _ if self.eat("alter sink") => ("ALTER SINK", self.alter_sink()?),
             _ if self.eat("drop sink") => ("DROP SINK", self.drop(Noun::Sink)?),

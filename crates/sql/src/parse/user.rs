@@ -18,7 +18,7 @@ const DEFAULT_OPTIONS: [&str; 4] = ["nocreatedb", "nocreaterole", "noreplication
 type Options = (UserOptions, Vec<AccessChange>);
 
 impl Reader<'_> {
-    /// A `USER` can log in, and is a reader unless it is given another role. A `ROLE` has only what it is given.
+    /// A `USER` is a `ROLE` that can log in. Either has only what it is given.
     pub(super) fn create_user(&mut self, is_user: bool) -> Result<Syntax> {
         let name = match self.grantee()? {
             RoleName::Written(name) if name != "none" && (is_user || !name.starts_with("pg_")) => {
@@ -30,8 +30,6 @@ impl Reader<'_> {
             self.user_options(if is_user { "CREATE USER" } else { "CREATE ROLE" }, &name)?;
         if is_user && *options.has_login.get_or_insert(true) && options.verifier.is_none() {
             return Err(SqlState::INVALID_ARGUMENT.error("a user needs a PASSWORD"));
-        } else if is_user && memberships.is_empty() {
-            options.role.get_or_insert(Some(Role::Reader));
         }
         let create = Command::User(name, UserChange::Create(User::new(rand::random(), options)));
         Ok(Syntax::commands([create].into_iter().chain(memberships.into_iter().map(Command::Access))))

@@ -24,7 +24,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
-pub use crate::introspect::definition::{is_serial, serial_default};
+pub use crate::introspect::definition::serial_default;
 use crate::scalar::{Comparison, Id, Scalar, Var};
 use crate::value::Type;
 
@@ -83,7 +83,7 @@ impl Serials {
         self.private.lock().iter().filter_map(advance).collect()
     }
 
-    /// Puts new numbers in place of the NULLs in the serial columns of an `INSERT` or a `COPY`.
+    /// Puts new numbers in place of the NULLs in the serial columns of an `INSERT` or a `COPY`, and marks the keys that must be free.
     pub async fn assign(&self, write: &mut Write, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<()> {
         let (table, rows, binding, mut generated) = match write {
             Write::Put(Put { table, rows, binding, generated, .. }) => (*table, rows, binding, Some(generated)),
@@ -97,7 +97,7 @@ impl Serials {
             return Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped"));
         };
         for (index, column) in relation.columns.iter().enumerate().take(rows.num_columns()) {
-            if !is_serial(column) {
+            if !column.is_serial() {
                 continue;
             }
             let is_key = relation.key().contains(&index);
@@ -125,7 +125,10 @@ impl Serials {
             columns[index] = narrow.evaluate(&[values], rows.num_rows())?;
             *rows = batch_of(columns, rows.num_rows());
         }
-        Ok(())
+        match write {
+            Write::Put(put) if put.binding.only_adds() => put.demand_free_keys(relation.key()),
+            _ => Ok(()),
+        }
     }
 
     /// A free number for each of a column's NULLs.

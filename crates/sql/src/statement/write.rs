@@ -16,7 +16,7 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 use serde::{Deserialize, Serialize};
 
 use super::joined::Joined;
-use super::serial::{Serials, is_serial};
+use super::serial::Serials;
 use crate::Claim;
 use crate::read::Query;
 use crate::scalar::{Scalar, Var};
@@ -94,7 +94,7 @@ impl Target {
 
     /// Whether the writer leaves out a serial column.
     pub fn needs_serials(&self) -> bool {
-        self.defaults.iter().any(|&(column, _)| is_serial(&self.relation.columns[column]))
+        self.defaults.iter().any(|&(column, _)| self.relation.columns[column].is_serial())
     }
 
     /// The type of each of `columns`.
@@ -117,7 +117,7 @@ impl Target {
             };
             let (ty, is_key) = (Type::of(column), self.key().contains(&index));
             // The default of a serial column is a NULL, which `Serials` replaces.
-            let awaits_numbers = is_serial(column) && (default.is_some() || self.null_means_default);
+            let awaits_numbers = column.is_serial() && (default.is_some() || self.null_means_default);
             if column.not_null && array.null_count() > 0 && !awaits_numbers {
                 let is_missing = |&row: &usize| array.is_null(row) && (is_key || deletes.get(row) != Some(&true));
                 if let Some(row) = (0..rows).find(is_missing) {

@@ -20,7 +20,7 @@ use super::retry::Call;
 use crate::guard::out_of_line;
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
-use crate::session::{Parameter, Rows, Session};
+use crate::session::{Parameter, Permit, Rows, Session};
 use crate::value::{self, Format};
 
 const UNDEFINED_STATEMENT: SqlState = SqlState::new("26000");
@@ -75,7 +75,7 @@ struct Portal {
 
 enum Progress {
     Bound(Vec<Parameter>),
-    Fetching(Rows),
+    Fetching(Rows, Option<Permit>),
     Done,
 }
 
@@ -193,7 +193,7 @@ impl Connection<'_> {
                 let call = Call { statement: query, parameters, described, is_last: false, together: None };
                 let interrupt = self.interrupt();
                 let rows = out_of_line(|| self.start(&call, &interrupt)).await?;
-                Progress::Fetching(rows.expect("a query has rows").open_ended()?)
+                Progress::Fetching(rows.expect("a query has rows").open_ended()?, self.session.take_permit())
             }
             None => Progress::Bound(parameters),
         };
@@ -242,7 +242,7 @@ impl Connection<'_> {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Failure> {
         let name = message.name.unwrap_or_default();
-        if self.prepared.portals.get(&name).is_some_and(|portal| matches!(portal.progress, Progress::Fetching(_))) {
+        if self.prepared.portals.get(&name).is_some_and(|portal| matches!(portal.progress, Progress::Fetching(..))) {
             self.session.check_not_failed()?;
         }
         let Portal { memory, statement, formats, savepoints_made, progress } =
@@ -259,27 +259,24 @@ impl Connection<'_> {
                 self.wire.send(EmptyQueryResponse::new());
                 None
             }
-            (Some(parsed), Progress::Bound(parameters)) => {
-                self.run(call(parsed, parameters), limit, &interrupt).await?
-            }
-            (Some(parsed), Progress::Fetching(mut rows)) => {
-                let client = self.session.binding_to([]);
+            (Some(parsed), Progress::Bound(parameters)) => self
+                .run(call(parsed, parameters), limit, &interrupt)
+                .await?
+                .map(|rows| (rows, self.session.take_permit())),
+            (Some(parsed), Progress::Fetching(mut rows, permit)) => {
                 rows.interrupt(&interrupt)
-                    .guard(self.session.confirm(&client))
+                    .guard(self.session.confirm(permit.as_ref()))
                     .await
                     .map_err(|error| rows.failure(error))?;
                 self.send_rows(&call(parsed, Vec::new()), &mut rows, limit, &interrupt).await?;
-                Some(rows)
+                Some((rows, permit))
             }
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
         };
         let mut progress = Progress::Done;
-        if let Some(rows) = rows {
-            progress = Progress::Fetching(if is_new && !name.is_empty() && limit < usize::MAX {
-                rows.open_ended()?
-            } else {
-                rows
-            });
+        if let Some((rows, permit)) = rows {
+            let is_kept = is_new && !name.is_empty() && limit < usize::MAX;
+            progress = Progress::Fetching(if is_kept { rows.open_ended()? } else { rows }, permit);
         }
         self.prepared.portals.insert(name, Portal { memory, statement, formats, savepoints_made, progress });
         Ok(())

@@ -237,6 +237,9 @@ impl Session {
         if voted.is_empty() {
             return self.command(Command::Together(commands), interrupt).await.map(drop);
         }
+        if commands.iter().any(|it| it.binding().only_adds()) {
+            binding.merge(Binding::to_free_keys());
+        }
         let command = Some(Box::new(self.with_rights(Command::Together(commands))));
         let rest = Transaction { binding, predicates: take(&mut held.predicates), command, ..Transaction::default() };
         self.apply_write_sets(voted, rest, held, committed, interrupt).await?;

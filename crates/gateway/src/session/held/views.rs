@@ -83,7 +83,8 @@ impl Session {
         self.recent = None;
         // Its own schema may not be committed.
         let unlisted = Relation { name: name::qualify(name::PUBLIC, name::split(&view.name).1), ..view.clone() };
-        let staging = Staging::of(&self.cluster, Command::Stage(Box::new(unlisted)).bound(upstream.clone())).await?;
+        let stage = self.with_rights(Command::Stage(Box::new(unlisted)).bound(upstream.clone()));
+        let staging = Staging::of(&self.cluster, stage).await?;
         let built = self.await_ready(staging.id, &format!("materialized view \"{}\"", view.name)).await;
         // Only a recovery, or the drop of its upstream, takes a staging view away.
         match built {

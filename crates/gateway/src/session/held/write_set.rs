@@ -445,7 +445,10 @@ impl Index {
             rows.columns.push(Arc::new(Decimal128Array::from_iter_values(keys).with_data_type(HIDDEN_KEY)));
         } else if !put.generated.is_empty() {
             let keys = self.rows.keys_of(&rows.filter(&put.generated.clone().into()))?;
-            if !self.rows.get(&keys)?.added().is_empty() {
+            let is_taken = !self.rows.get(&keys)?.added().is_empty();
+            if put.binding.only_adds() && (is_taken || BTreeSet::from_iter(&keys).len() < keys.len()) {
+                return Err(seamline_core::write::may_not_replace());
+            } else if is_taken {
                 return Err(
                     SqlState::CONFLICT.error("a row of the transaction has the serial number of a new one; try again")
                 );

@@ -61,12 +61,14 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "obj_description" | "shobj_description" => sql(&[&[OID], &[OID, Text]], "col_description(a, 0)"),
         "col_description" => vec![Signature::lookup(&[OID, Int], Text, names::description)],
         "pg_get_serial_sequence" => none(&[&[Text, Text]]),
-        "pg_get_ruledef"
-        | "pg_get_triggerdef"
-        | "pg_get_partkeydef"
-        | "pg_get_statisticsobjdef_columns"
-        | "pg_get_function_result"
-        | "pg_get_function_arguments" => none(&[&[OID], &[OID, Boolean]]),
+        "pg_get_ruledef" => or_pretty(names::rule_definition, "pg_get_ruledef(a)"),
+        "pg_get_function_arguments" => vec![Signature::lookup(&[OID], Text, names::function_arguments)],
+        "pg_get_function_identity_arguments" => vec![Signature::lookup(&[OID], Text, names::function_argument_types)],
+        "pg_get_function_result" => vec![Signature::lookup(&[OID], Text, names::function_result)],
+        "pg_get_function_sqlbody" => vec![Signature { body: Body::FunctionDefinition, ..Signature::missing(&[OID]) }],
+        "pg_get_triggerdef" | "pg_get_partkeydef" | "pg_get_statisticsobjdef_columns" => {
+            none(&[&[OID], &[OID, Boolean]])
+        }
         "pg_relation_is_publishable" => sql(&[&[RELATION]], "false"),
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" => {
             sql(&[&[OID], &[Text]], "NULL::bigint")
@@ -165,6 +167,12 @@ impl Binder<'_> {
         }
         let definition = |id, view: &_, sql: &_| format!(" {};", self.shown_query(id, view, sql, false));
         self.lookup(vec![oid], |catalog, _| names::view_definition(catalog, definition))
+    }
+
+    /// `pg_get_function_sqlbody`.
+    pub(super) fn function_definition(&self, oid: Scalar) -> Result<Scalar> {
+        let body = |function: &_, sql: &_| if self.is_probing { None } else { self.dumped_body(function, sql) };
+        self.lookup(vec![oid], |catalog, _| names::function_part(catalog, body))
     }
 
     /// A query's result with names in place of such OIDs. Only the binder knows the catalog, so they leave as text.

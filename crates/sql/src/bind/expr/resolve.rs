@@ -144,6 +144,10 @@ impl Binder<'_> {
                 let oid = self.converted(arguments, &signature)?.remove(0);
                 return self.view_definition(oid);
             }
+            Body::FunctionDefinition => {
+                let oid = self.converted(arguments, &signature)?.remove(0);
+                return self.function_definition(oid);
+            }
             Body::Lookup(entries) => {
                 let arguments = self.converted(arguments, &signature)?;
                 return Ok(self.lookup(arguments, entries)?.cast(signature.gives));

@@ -27,6 +27,8 @@ pub enum Body {
     Lookup(fn(&Catalog, &[String]) -> Entries),
     /// `pg_get_viewdef`, which has to bind the views that it shows.
     ViewDefinition,
+    /// The same for `pg_get_function_sqlbody`.
+    FunctionDefinition,
     /// One of PostgreSQL's that we lack, and that must not be mistaken for a neighbour.
     Missing,
 }

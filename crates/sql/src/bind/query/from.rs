@@ -325,6 +325,7 @@ impl Binder<'_> {
     fn without_others_queries(&mut self, table: Table) -> Result<Table> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
         let is_admin = self.context.actor.rights(self.context.catalog)?.is_admin();
+        self.needs_to_see.extend(is_admin.then_some(Need::Role(Role::Admin)));
         let user = table.columns.iter().find(|column| column.name == "user_name").expect("one of its columns").var;
         let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.actor.login.name()));
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
@@ -339,13 +340,15 @@ impl Binder<'_> {
     fn without_others_values(&mut self, table: Table, of: &str, quote: &[&str]) -> Result<Table> {
         let rights = self.context.actor.rights(self.context.catalog)?;
         if rights.role >= Some(Role::Reader) {
+            self.needs_to_see.push(Need::Role(Role::Reader));
             return Ok(table);
         }
         let relation = table.columns.iter().find(|column| column.name == of).expect("one of its columns").var;
-        let is_readable = self.lookup(vec![relation.into()], |catalog, _| {
-            let readable = catalog.iter().filter(|(id, _)| rights.require(&Need::on(*id, Privileges::SELECT)).is_ok());
-            readable.map(|(_, it)| (it.name.clone(), "true".into())).collect()
-        })?;
+        let all = self.context.catalog.iter().map(|(id, it)| (Need::on(id, Privileges::SELECT), &it.name));
+        let (needs, names): (Vec<_>, Vec<_>) = all.filter(|(need, _)| rights.require(need).is_ok()).unzip();
+        self.needs_to_see.extend(needs);
+        let entries = |_: &_, _: &_| names.iter().map(|&name| (name.clone(), "true".into())).collect();
+        let is_readable = self.lookup(vec![relation.into()], entries)?;
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match quote.contains(&&*name) {
             true => (name, is_readable.clone().cast(Type::Boolean).choose(var.into(), Scalar::null(var.ty)).into()),
             false => (name, Scalar::from(var).into()),

@@ -5,6 +5,7 @@ use seamline_core::access::{AccessChange, Granted, Named};
 use seamline_core::catalog::Noun;
 use seamline_core::catalog::name::{is_temporary, qualify, split};
 use seamline_core::cluster::Command;
+use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
 
 use crate::bind::Binder;
@@ -22,11 +23,15 @@ impl Binder<'_> {
         let name = self.name_of_a(Some(noun).filter(|&noun| noun != Noun::Table), name)?;
         let (schema, own) = split(&name);
         refuse([(is_temporary(schema), "moving a temporary table to another owner or schema")])?;
-        let noun = self.context.catalog.find(&name).expect("just found").1.noun();
+        let (id, noun) = self.context.catalog.find(&name).map(|(id, it)| (id, it.noun())).expect("just found");
         Ok(match to {
             Destination::Owner(role) => Command::Access(AccessChange::Owner(Named::Relation(name), role.clone())),
             Destination::Schema(_) if noun == Noun::Index => {
                 return Err(SqlState::WRONG_KIND.error(format!("cannot change schema of index \"{own}\"")));
+            }
+            Destination::Schema(to) if to == schema => {
+                self.need(Need::Control(id));
+                Command::Together(Vec::new())
             }
             Destination::Schema(to) => {
                 self.context.catalog.check_schema(to)?;

@@ -28,7 +28,6 @@ use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::joined::Joined;
-use crate::statement::serial::is_serial;
 use crate::statement::write::{Change, Mutation, OnConflict, Target};
 use crate::value::Type;
 
@@ -97,6 +96,12 @@ impl Binder<'_> {
         self.need(need);
     }
 
+    /// Notes what it takes to insert rows without `ON CONFLICT`, as those replace any that have their keys.
+    pub(in crate::bind) fn need_to_replace(&self, target: &mut Target) -> Result<()> {
+        target.binding.merge(Binding::to_insert(self.context.actor, self.context.catalog, target.table)?);
+        Ok(())
+    }
+
     fn column_of(&self, target: &Target, column: &Ident) -> Result<usize> {
         let (name, table) = (fold(column), &target.relation.name);
         let missing = || {
@@ -118,7 +123,7 @@ impl Binder<'_> {
         // In a serial column, NULL is reserved for `DEFAULT`.
         let message = format!("null value in column \"{}\" violates not-null constraint", column.name);
         let required = |value| Scalar::call(Function::Required, vec![value, Scalar::literal(Type::Text, message)], ty);
-        Ok(if is_serial(column) { required(value) } else { value })
+        Ok(if column.is_serial() { required(value) } else { value })
     }
 
     /// An expression, or the word `DEFAULT`, as the column holds it.
@@ -140,7 +145,7 @@ impl Binder<'_> {
     }
 
     fn default_in(&mut self, zones: Zones, column: &Column) -> Result<Scalar> {
-        let Some(text) = column.default.as_ref().filter(|_| !is_serial(column)) else {
+        let Some(text) = column.default.as_ref().filter(|_| !column.is_serial()) else {
             return Ok(Scalar::null(Type::of(column)));
         };
         let expr = reparse(text, |parser| parser.parse_expr())?;
@@ -222,7 +227,7 @@ impl Binder<'_> {
         self.add_defaults(&mut target)?;
         let alias = insert.table_alias.as_ref().map(|alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
-            None => OnConflict::Replace,
+            None => self.need_to_replace(&mut target).map(|()| OnConflict::Replace)?,
             Some(OnInsert::OnConflict(clause)) => self.on_conflict(&mut target, alias.clone(), clause)?,
             Some(_) => return Err(unsupported("ON DUPLICATE KEY")),
         };
@@ -523,7 +528,7 @@ impl Binder<'_> {
         let mut new = vec![None; target.relation.columns.len()];
         for (name, value) in pairs {
             let index = self.column_of(target, only_ident(name)?)?;
-            let asks_for_number = is_serial(&target.relation.columns[index]) && is_default(value);
+            let asks_for_number = target.relation.columns[index].is_serial() && is_default(value);
             refuse([(asks_for_number, "setting a serial column to DEFAULT")])?;
             let mut value = self.of_one_row("UPDATE", |binder| binder.given(&target.relation.columns[index], value))?;
             if target.key().contains(&index) {

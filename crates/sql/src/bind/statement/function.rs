@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::ObjectName;
+use seamline_core::access::{AccessChange, Named, RoleName};
 use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
@@ -36,6 +37,10 @@ fn has_types(function: &Relation, parameters: &[Column]) -> bool {
     function.columns.iter().map(Type::of).eq(parameters.iter().map(Type::of))
 }
 
+fn missing(function: &ObjectName) -> Error {
+    UNDEFINED_FUNCTION.error(format!("function {function} does not exist"))
+}
+
 impl<'a> Binder<'a> {
     pub(in crate::bind) fn find_function(
         &self,
@@ -48,8 +53,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(in crate::bind) fn existing_function(&self, written: &ObjectName) -> Result<(RelationId, &'a Arc<Relation>)> {
-        let missing = || UNDEFINED_FUNCTION.error(format!("function {written} does not exist"));
-        self.find_function(written)?.ok_or_else(missing)
+        self.find_function(written)?.ok_or_else(|| missing(written))
     }
 
     pub(in crate::bind) fn create_function(&mut self, new: &NewFunction) -> Result<Command> {
@@ -107,14 +111,29 @@ impl<'a> Binder<'a> {
         if_exists: bool,
         cascade: bool,
     ) -> Result<Command> {
-        let types = written.map(parameters).transpose()?;
-        match self.find_function(name)?.filter(|(_, it)| types.is_none_or(|types| has_types(it, &types))) {
-            Some((_, function)) => {
+        match self.function_taking(name, written)? {
+            Some(function) => {
                 Ok(Command::Drop { names: vec![function.name.clone()], noun: Noun::Function, if_exists, cascade })
             }
             None if if_exists => Ok(Command::Together(Vec::new())),
-            None => Err(UNDEFINED_FUNCTION.error(format!("function {name} does not exist"))),
+            None => Err(missing(name)),
         }
+    }
+
+    pub(in crate::bind) fn transfer_function(
+        &self,
+        name: &ObjectName,
+        written: Option<&[NewColumn]>,
+        to: &RoleName,
+    ) -> Result<Command> {
+        let function = self.function_taking(name, written)?.ok_or_else(|| missing(name))?;
+        Ok(Command::Access(AccessChange::Owner(Named::Relation(function.name.clone()), to.clone())))
+    }
+
+    /// The function with this name, if it has the types of any parameters that are `written`.
+    fn function_taking(&self, name: &ObjectName, written: Option<&[NewColumn]>) -> Result<Option<&'a Relation>> {
+        let (types, found) = (written.map(parameters).transpose()?, self.find_function(name)?.map(|(_, it)| &**it));
+        Ok(found.filter(|it| types.is_none_or(|types| has_types(it, &types))))
     }
 
     /// Whether a name is known to be that of a user's function, so that no built-in one can be meant: by its schema, or in

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::name::split;
 use seamline_core::catalog::{Column, Noun, Relation, Sql, SystemColumns};
@@ -13,8 +14,11 @@ use seamline_core::{RelationId, Result};
 
 use crate::bind::stored::SystemRead;
 use crate::bind::{Binder, Table, Zones, shown_columns};
+use crate::error::{refuse, unsupported};
 use crate::introspect::definition::{self, Rewrite, has_other_columns};
-use crate::parse::{Edits, RETURN, offset, print, quote, quote_string, reparse, tokenize};
+use crate::parse::{
+    Edits, FUNCTION_QUERY, FunctionBody, RETURN, offset, print, quote, quote_string, reparse, tokenize,
+};
 use crate::read::Query;
 use crate::rel::Rel;
 use crate::scalar::Scalar;
@@ -101,13 +105,38 @@ impl Binder<'_> {
         format!(" SELECT * FROM ({text}) AS renamed ({});", definition::columns(view, view.visible()))
     }
 
-    /// What follows a function's parameters. Its literals with times get their offsets, unless they go by each caller's zone.
-    fn shown_body(&self, function: &Relation, sql: &Sql) -> String {
-        let edits = self.offsets_of(&sql.text, |binder| {
+    /// Runs the query that `pg_dump` has prepared, for the function with this OID.
+    pub(in crate::bind) fn dump_function(&mut self, oid: &Expr) -> Result<Query> {
+        let text = (self.context.setting)(FUNCTION_QUERY).ok_or_else(|| unsupported("EXECUTE"))?;
+        let (query, oid) = (reparse(&text, |parser| parser.parse_query())?, self.expr(oid)?);
+        let oid = self.convert(oid, Type::OID)?;
+        refuse([(!oid.columns().is_empty(), "EXECUTE with an argument that is no constant")])?;
+        let table = self.apart(&text, |binder| {
+            binder.arguments = vec![oid];
+            binder.query(&query).and_then(|table| binder.with_names(table))
+        })?;
+        Ok(self.finish(table))
+    }
+
+    /// A function's `RETURN` clause for `pg_dump`, unless its body was a string.
+    pub(in crate::bind) fn dumped_body(&self, function: &Relation, sql: &Sql) -> Option<String> {
+        let edits = sql.zone.as_ref().map(|_| self.offsets_in_body(function, sql))?;
+        let text =
+            definition::query(sql, self.context.catalog, Rewrite { edits, names_public: true, has_stand_ins: false });
+        Some(format!("RETURN {}", FunctionBody::parse(&text).ok()?.text))
+    }
+
+    fn offsets_in_body(&self, function: &Relation, sql: &Sql) -> Edits {
+        self.offsets_of(&sql.text, |binder| {
             (binder.zones, binder.stored_references) = (Zones::all(sql.zone.clone()), sql.references.clone());
             let arguments = function.columns.iter().map(|it| binder.ids.var(Type::of(it)).into()).collect();
             binder.function_body(function, arguments)
-        });
+        })
+    }
+
+    /// What follows a function's parameters. Its literals with times get their offsets, unless they go by each caller's zone.
+    fn shown_body(&self, function: &Relation, sql: &Sql) -> String {
+        let edits = self.offsets_in_body(function, sql);
         if sql.zone.is_some() || edits.is_empty() {
             return definition::query(sql, self.context.catalog, Rewrite { edits, ..Rewrite::default() });
         }

@@ -3,6 +3,8 @@
 //! `pg_dump` adds a primary key with `ALTER TABLE`, but here the key decides how a table is stored. It writes `CHECK` constraints
 //! into `CREATE TABLE`, as their definitions spell them. So it is told that each primary key is one of those.
 //!
+//! It knows no sinks, and copies the text of a rule as it is given. So it is told that each sink is a rule of the relation that it reads.
+//!
 //! The script sets no time zone, and can name one only for a view or a retention. So a session that runs it defines all else in UTC.
 
 use std::collections::BTreeMap;

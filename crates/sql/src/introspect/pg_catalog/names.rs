@@ -3,16 +3,16 @@
 
 use std::collections::HashSet;
 
-use seamline_core::catalog::{Relation, Sql};
+use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
 
 use super::access::{items, roles};
 use super::objects::{
-    ARRAY_IN, Class, PG_CATALOG, classes, comments, id_of, indexes, receiver, relations, schema_oid, schemas,
+    ARRAY_IN, Class, PG_CATALOG, classes, comments, id_of, indexes, of_kind, receiver, relations, schema_oid, schemas,
 };
 use crate::introspect::definition;
-use crate::parse::{quote, quote_qualified, quote_relation};
+use crate::parse::{FunctionBody, quote, quote_qualified, quote_relation};
 use crate::value::{Object, Type};
 use seamline_core::access::{Acl, Principal, Privileges};
 
@@ -91,6 +91,31 @@ pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
 /// By a view, the text that `definition` makes of its query.
 pub fn view_definition(catalog: &Catalog, definition: impl Fn(RelationId, &Relation, &Sql) -> String) -> Entries {
     relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(id_of(oid), view, view.sql()?)))).collect()
+}
+
+/// By a user's function, the `part` of its definition, if it has that.
+pub fn function_part(catalog: &Catalog, part: impl Fn(&Relation, &Sql) -> Option<String>) -> Entries {
+    of_kind(catalog, Noun::Function).filter_map(|(oid, it)| Some(entry(oid, part(it, it.sql()?)?))).collect()
+}
+
+pub fn function_arguments(catalog: &Catalog, _: &[String]) -> Entries {
+    function_part(catalog, |function, _| Some(definition::parameters(function)))
+}
+
+pub fn function_argument_types(catalog: &Catalog, _: &[String]) -> Entries {
+    function_part(catalog, |function, _| {
+        Some(Vec::from_iter(function.columns.iter().map(|it| &*it.sql_type)).join(", "))
+    })
+}
+
+pub fn function_result(catalog: &Catalog, _: &[String]) -> Entries {
+    function_part(catalog, |_, sql| Some(FunctionBody::parse(&sql.text).ok()?.returns_as_printed()))
+}
+
+/// By the rule that stands for a sink.
+pub fn rule_definition(catalog: &Catalog, _: &[String]) -> Entries {
+    let definition = |(oid, sink)| Some(entry(oid + 3, definition::sink_statement(sink, catalog, quote_qualified)?));
+    of_kind(catalog, Noun::Sink).filter_map(definition).collect()
 }
 
 pub fn constraint_definition(catalog: &Catalog, _: &[String]) -> Entries {

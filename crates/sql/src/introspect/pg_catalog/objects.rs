@@ -107,6 +107,11 @@ pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
         .map(|(id, relation)| (oid(id), &**relation))
 }
 
+/// The sinks or the functions, which only [`super::dump`] lists.
+pub fn of_kind(catalog: &Catalog, noun: Noun) -> impl Iterator<Item = (u32, &Relation)> {
+    catalog.iter().filter(move |(_, it)| it.noun() == noun).map(|(id, relation)| (oid(id), &**relation))
+}
+
 fn columns(relation: &Relation, indices: impl Iterator<Item = usize>) -> Vec<(&str, Type)> {
     indices.map(|index| &relation.columns[index]).map(|column| (column.name.as_str(), Type::of(column))).collect()
 }

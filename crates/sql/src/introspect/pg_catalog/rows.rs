@@ -6,21 +6,24 @@ use std::iter::repeat;
 use arrow::array::ArrayRef;
 use seamline_core::access::{Principal, Securable};
 use seamline_core::catalog::name::{is_temporary, split};
+use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::rights::Rights;
 use seamline_core::{Catalog, Result};
 
 use super::access::{granted_items, items, role_oid, roles};
 use super::objects::{
     ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SEAMLINE, attribute_number, catalog_oid, classes, comments, id_of,
-    indexes, oid, receiver, relations, schema_oid, schemas,
+    indexes, of_kind, oid, receiver, relations, schema_oid, schemas,
 };
 use super::{CatalogTable, dump};
-use crate::introspect::definition::{self, is_serial, serial_default};
+use crate::introspect::definition::{self, Rewrite, serial_default};
 use crate::introspect::system::parse_rows;
+use crate::parse::FunctionBody;
 use crate::value::{Type, array};
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
+const SQL_LANGUAGE: u32 = 14;
 const FIRST_OF_DEFAULTS: u32 = 1 << 28;
 
 /// The values of those columns that don't have their default.
@@ -90,16 +93,35 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
             };
             indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()
         }
-        "pg_rewrite" => views().map(|(view, _)| row![oid: view + 3, ev_class: view]).collect(),
-        "pg_depend" => {
-            let edges = views().flat_map(|(view, sql)| {
-                let named = sql.references.iter().map(move |it| (view, oid(it.relation), 'n'));
-                named.chain([(view, view, 'i')])
+        "pg_rewrite" => {
+            let sinks = of_kind(catalog, Noun::Sink).filter(|_| is_dumped).map(|(own, sink)| {
+                let from = oid(sink.needs().next().expect("a sink reads a relation"));
+                row![oid: own + 3, rulename: split(&sink.name).1, ev_class: from, ev_type: '3']
             });
-            let edge = |(view, on, kind): (u32, u32, char)| row![classid: PG_REWRITE, objid: view + 3, refclassid: PG_CLASS, refobjid: on, deptype: kind];
-            let follows = |(&own, &table)| row![classid: PG_CLASS, objid: oid(own), refclassid: PG_CLASS, refobjid: oid(table), deptype: 'n'];
-            BTreeSet::from_iter(edges).into_iter().map(edge).chain(rejects.iter().map(follows)).collect()
+            views().map(|(view, _)| row![oid: view + 3, ev_class: view]).chain(sinks).collect()
         }
+        "pg_depend" => {
+            let named = |own: (u32, u32), sql: &Sql| {
+                let class = |id| match catalog.get(id).map(|it| it.noun()) {
+                    Some(Noun::Function) => catalog_oid("pg_proc"),
+                    _ => PG_CLASS,
+                };
+                Vec::from_iter(sql.references.iter().map(|it| (own, (class(it.relation), oid(it.relation)), 'n')))
+            };
+            let mut edges = BTreeSet::new();
+            for (view, sql) in views() {
+                edges.extend(named((PG_REWRITE, view + 3), sql));
+                edges.insert(((PG_REWRITE, view + 3), (PG_CLASS, view), 'i'));
+            }
+            for (own, function) in of_kind(catalog, Noun::Function).filter(|_| is_dumped) {
+                edges.extend(named((catalog_oid("pg_proc"), own), function.sql().expect("its definition")));
+            }
+            edges.extend(rejects.iter().map(|(&own, &table)| ((PG_CLASS, oid(own)), (PG_CLASS, oid(table)), 'n')));
+            let edge = |((class, own), (on_class, on), kind): ((u32, u32), (u32, u32), char)| row![classid: class, objid: own, refclassid: on_class, refobjid: on, deptype: kind];
+            edges.into_iter().map(edge).collect()
+        }
+        "pg_language" if is_dumped => vec![row![oid: SQL_LANGUAGE, lanname: "sql", lanispl: false]],
+        "pg_proc" if is_dumped => of_kind(catalog, Noun::Function).map(|it| function(catalog, it)).collect(),
         "pg_am" => vec![row![oid: HEAP, amname: "heap", amtype: 't'], row![oid: BTREE, amname: "btree", amtype: 'i']],
         "pg_database" => vec![owner_and_grants(catalog, &Securable::Database, "datdba", "datacl")],
         "pg_description" | "pg_shdescription" => {
@@ -117,6 +139,26 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
         "pg_table_grants" => relations(catalog).flat_map(|(oid, _)| grants(catalog, oid)).collect(),
         _ => Vec::new(),
     }
+}
+
+/// A row of `pg_proc`. `pg_dump` gets the parameters and the result from functions of the catalog.
+fn function(catalog: &Catalog, (oid, function): (u32, &Relation)) -> Row {
+    let ((schema, name), acl) = (split(&function.name), catalog.acl(&Securable::Relation(id_of(oid))));
+    let rewrite = Rewrite { names_public: true, ..Rewrite::default() };
+    let body = FunctionBody::parse(&definition::query(function.sql().expect("its definition"), catalog, rewrite));
+    let types = Vec::from_iter(function.columns.iter().map(|parameter| Type::of(parameter).oid().to_string()));
+    row![
+        oid: oid,
+        proname: name[..name.len() - "()".len()],
+        pronamespace: schema_oid(schema),
+        proowner: role_oid(catalog, &acl.owner),
+        prokind: 'f',
+        prolang: SQL_LANGUAGE,
+        pronargs: types.len(),
+        proargtypes: types.join(" "),
+        proisstrict: body.as_ref().is_ok_and(|body| body.is_strict),
+        prosrc: body.map(|body| format!("SELECT {}", body.text)).unwrap_or_default(),
+    ]
 }
 
 /// An object's values for these two columns.
@@ -210,7 +252,7 @@ fn defaults(catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
     for (oid, table) in relations(catalog) {
         for (column, number) in table.visible().into_iter().map(|index| &table.columns[index]).zip(1..) {
             // A serial column is recognized by its table's name and its own, which may have changed.
-            let renamed = (is_dumped && is_serial(column)).then(|| serial_default(&table.name, &column.name));
+            let renamed = (is_dumped && column.is_serial()).then(|| serial_default(&table.name, &column.name));
             let own = FIRST_OF_DEFAULTS + rows.len() as u32;
             rows.extend(
                 renamed

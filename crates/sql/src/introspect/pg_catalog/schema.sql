@@ -100,7 +100,10 @@ CREATE TABLE pg_catalog.pg_policy (
 );
 CREATE TABLE pg_catalog.pg_proc (
     oid oid, proname text, pronamespace oid, proowner oid, prokind text, prorettype oid, proargtypes oidvector,
-    proallargtypes oid[], proargmodes text[], proargnames text[], prolang oid, pronargs smallint, proacl text[]
+    proallargtypes oid[], proargmodes text[], proargnames text[], prolang oid, pronargs smallint, proacl text[],
+    proretset bool DEFAULT 'f', prosrc text, probin text, provolatile text DEFAULT 'v', proisstrict bool,
+    prosecdef bool DEFAULT 'f', proconfig text[], procost real DEFAULT '100', prorows real DEFAULT '0',
+    proleakproof bool DEFAULT 'f', protrftypes oid[], proparallel text DEFAULT 'u', prosupport regproc DEFAULT '0'
 );
 CREATE TABLE pg_catalog.pg_publication (
     oid oid, pubname text, puballtables bool, pubowner oid, pubinsert bool, pubupdate bool, pubdelete bool,

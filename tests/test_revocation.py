@@ -1,0 +1,107 @@
+"""After a `REVOKE`, no row comes by way of a view, a subscription, a sink, a cursor or an open transaction."""
+
+import asyncio
+
+import asyncpg
+import pytest
+
+from harness import Upstream, refused, team, until
+
+
+@pytest.fixture
+def cluster(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    return team.set_up(launch(workers=1), team.TABLES)
+
+
+def test_a_materialized_view_gives_no_rows_while_its_owner_lacks_the_right(cluster, stack):
+    receiver, ana, bob = stack.enter_context(Upstream()), team.log_in(cluster, "ana"), team.log_in(cluster, "bob")
+    receiver.sql("CREATE TABLE sent (id int PRIMARY KEY, amount text)")
+    cluster.sql("GRANT SELECT ON pay TO ana")
+    ana.execute("CREATE MATERIALIZED VIEW ana.m AS SELECT * FROM pay")
+    ana.execute("GRANT USAGE ON SCHEMA ana TO bob; GRANT SELECT ON ana.m TO bob")
+    bob.execute("CREATE MATERIALIZED VIEW bob.m AS SELECT * FROM ana.m")
+    cluster.sql(f"CREATE SINK s FROM ana.m {receiver.source('sent')}")
+    until(lambda: receiver.sql("SELECT id FROM sent") == [(1,)], "the sink has sent the first row")
+    next(changes := team.log_in(cluster, "ana").cursor().stream("SUBSCRIBE ana.m"))
+
+    cluster.sql("REVOKE SELECT ON pay FROM ana", "INSERT INTO pay VALUES (2, 'later')")
+    for session, statement in [
+        (ana, "SELECT * FROM ana.m"),
+        (ana, "VERIFY MATERIALIZED VIEW ana.m"),
+        (ana, "CREATE OR REPLACE MATERIALIZED VIEW ana.m AS SELECT id, '' AS amount FROM orders"),
+        (bob, "SELECT * FROM ana.m WHERE id = 2"),
+        (bob, "SELECT * FROM bob.m"),
+    ]:
+        with refused("42501", "table pay"):
+            session.execute(statement)
+    with refused("42501"):
+        for _, _, key, _ in changes:
+            assert key != 2
+    until(lambda: "permission denied" in str(cluster.value("SELECT error FROM seamline.sinks")), "the sink is down")
+    assert receiver.sql("SELECT id FROM sent") == [(1,)]
+    assert cluster.value("SELECT count(*) FROM ana.m") == 2
+
+    cluster.sql("GRANT SELECT ON pay TO ana")
+    assert bob.execute("SELECT count(*) FROM bob.m").fetchall() == [(2,)]
+    until(lambda: len(receiver.sql("SELECT id FROM sent")) == 2, "the sink has caught up")
+
+
+def test_a_materialized_view_on_a_granted_view_needs_no_right_beneath_that(cluster):
+    cluster.sql("CREATE VIEW keys AS SELECT id FROM pay; GRANT SELECT ON keys TO ana", "CREATE INDEX ON pay (amount)")
+    ana = team.log_in(cluster, "ana")
+    ana.execute("CREATE MATERIALIZED VIEW ana.m AS SELECT id FROM keys NATURAL JOIN orders WHERE now() > '2000-01-01'")
+    assert ana.execute("SELECT * FROM ana.m").fetchall() == [(1,)]
+    cluster.sql("REVOKE SELECT ON keys FROM ana")
+    with refused("42501", "view keys"):
+        ana.execute("SELECT * FROM ana.m")
+
+
+@pytest.mark.parametrize("noun", ["VIEW", "MATERIALIZED VIEW"])
+def test_a_revoke_holds_for_a_view_that_has_been_replaced_or_dropped(cluster, noun):
+    replace, revoke = f"CREATE OR REPLACE {noun} v AS SELECT id, '' AS amount FROM pay", "REVOKE ALL ON v FROM bob"
+    for changes in [replace], [revoke, replace], [replace, revoke], [revoke, f"DROP {noun} v"]:
+        cluster.sql(f"CREATE OR REPLACE {noun} v AS SELECT * FROM pay", "GRANT SELECT ON v TO bob")
+        in_block, with_cursor = team.log_in(cluster, "bob"), team.log_in(cluster, "bob")
+        in_block.execute("BEGIN READ ONLY; SELECT * FROM orders")
+        with_cursor.execute("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM v")
+        cluster.sql(*changes)
+        for session, statement in (in_block, "SELECT * FROM v"), (with_cursor, "FETCH c"):
+            if revoke in changes:
+                with refused("42501"):
+                    session.execute(statement)
+            else:
+                assert session.execute(statement).fetchall() == [(1, "confidential")]
+
+
+def test_a_revoke_ends_a_drivers_cursor(cluster):
+    cluster.sql("INSERT INTO pay SELECT generate_series(2, 5000)")
+
+    async def read(query):
+        cluster.sql("GRANT SELECT ON pay TO ana")
+        ana = await asyncpg.connect(cluster.workers[0].sql, user="ana", password=team.PASSWORD)
+        await ana.transaction().start()
+        # From its second run on, a read by key has a kept plan.
+        for _ in range(3):
+            cursor = await ana.cursor(query)
+            assert len(await cursor.fetch(1)) == len(await cursor.fetch(1)) == 1
+        cluster.sql("REVOKE SELECT ON pay FROM ana")
+        with pytest.raises(asyncpg.InsufficientPrivilegeError):
+            await cursor.fetch(1)
+        ana.terminate()
+
+    for query in "SELECT * FROM pay", "SELECT * FROM pay WHERE id IN (1, 2, 3, 4)":
+        asyncio.run(read(query))
+
+
+def test_a_former_admins_block_shows_no_more_of_the_system_views(cluster):
+    cluster.sql("CREATE VIEW activity AS SELECT query FROM pg_stat_activity; GRANT SELECT ON activity TO ana")
+    for view in "pg_stat_activity", "activity", "seamline.sinks":
+        cluster.sql("ALTER USER ana ROLE admin")
+        ana = team.log_in(cluster, "ana")
+        ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+        cluster.sql("ALTER USER ana ROLE none")
+        with refused("42501"):
+            ana.execute(f"SELECT * FROM {view}")
+        ana.execute("ROLLBACK")
+        assert "ALTER USER" not in str(ana.execute(f"SELECT * FROM {view}").fetchall())
