@@ -72,7 +72,7 @@ def test_a_copy_from_files_goes_by_the_same_rule(cluster, tmp_path):
 
 
 def stream(worker, producer, first, *batches):
-    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns the number acknowledged, and any error."""
+    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error."""
     options = flight.FlightCallOptions(headers=[(b"authorization", basic("ana", team.PASSWORD).encode())], timeout=60)
     acknowledged = 0
     with flight.connect(worker.flight) as client:

@@ -37,7 +37,7 @@ pub struct Sql {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum SystemColumns {
     /// These, for each relation that it names, by that one's qualified name.
-    Listed(BTreeMap<String, Vec<String>>),
+    Listed(Arc<BTreeMap<String, Vec<String>>>),
     /// Those of the first release.
     OfFirstRelease,
     /// Those of some release before they were listed.

@@ -269,7 +269,7 @@ impl<'a> Binder<'a> {
             mentioned: BTreeSet::new(),
             joins_rows: false,
             stored_references: Vec::new(),
-            system_columns: SystemColumns::Listed(BTreeMap::new()),
+            system_columns: SystemColumns::Listed(Default::default()),
             system_reads: Vec::new(),
             is_probing: false,
             zoned_literals: BTreeMap::new(),

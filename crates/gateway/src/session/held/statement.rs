@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream};
+use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read, Snapshot};
 use seamline_core::write::{Action, Dml, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
@@ -217,7 +218,11 @@ impl Session {
         let rows = put.rows.clone();
         self.transaction().held.reserve(batches::charge(&rows, 0)).await?;
         let savepoints = self.begin_change();
-        let writes = self.transaction().held.write_set(catalog, put.table, take(&mut put.binding), savepoints);
+        let binding = take(&mut put.binding);
+        if binding.only_adds() {
+            put.binding = Binding::to_free_keys();
+        }
+        let writes = self.transaction().held.write_set(catalog, put.table, binding, savepoints);
         writes.insert(savepoints, put).map(|()| rows)
     }
 

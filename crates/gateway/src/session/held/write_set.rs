@@ -10,7 +10,7 @@ use arrow::compute::filter_record_batch;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::ipc::column_bytes;
-use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step};
+use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, Step, may_not_replace};
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
 use super::bulk::Bulk;
@@ -447,7 +447,7 @@ impl Index {
             let keys = self.rows.keys_of(&rows.filter(&put.generated.clone().into()))?;
             let is_taken = !self.rows.get(&keys)?.added().is_empty();
             if put.binding.only_adds() && (is_taken || BTreeSet::from_iter(&keys).len() < keys.len()) {
-                return Err(seamline_core::write::may_not_replace());
+                return Err(may_not_replace());
             } else if is_taken {
                 return Err(
                     SqlState::CONFLICT.error("a row of the transaction has the serial number of a new one; try again")

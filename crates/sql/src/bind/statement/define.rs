@@ -282,8 +282,8 @@ impl<'a> Binder<'a> {
         references.dedup_by_key(|reference| reference.at.start);
         let (text, enum_labels) = (self.text[view.at.clone()].into(), self.enum_labels.clone());
         let (is_materialized, zone) = (self.in_view, self.zones.literals.clone());
-        let system_columns =
-            SystemColumns::Listed(self.system_reads.drain(..).map(|it| (it.name, it.columns)).collect());
+        let listed = self.system_reads.drain(..).map(|it| (it.name, it.columns));
+        let system_columns = SystemColumns::Listed(Arc::new(listed.collect()));
         let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone, system_columns };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };

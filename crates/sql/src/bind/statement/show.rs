@@ -73,7 +73,7 @@ impl Binder<'_> {
         names_public: bool,
     ) -> String {
         let (catalog, mut rewrite) = (self.context.catalog, Rewrite { names_public, ..Rewrite::default() });
-        let mut afresh = Sql { system_columns: SystemColumns::Listed(BTreeMap::new()), ..sql.clone() };
+        let mut afresh = Sql { system_columns: SystemColumns::Listed(Arc::default()), ..sql.clone() };
         for then in &mut afresh.references {
             if let Some(now) = catalog.get(then.relation).filter(|now| has_other_columns(then, now)) {
                 then.columns = shown_columns(now);
