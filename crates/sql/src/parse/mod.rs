@@ -11,6 +11,7 @@ mod dialect;
 mod explain;
 mod function;
 mod grammar;
+mod print;
 mod quote;
 mod schema;
 mod spelling;
@@ -23,7 +24,7 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use seamline_core::access::{Granted, RoleName};
 use seamline_core::cancel::{Cancel, checkpoint};
 use seamline_core::catalog::Noun;
@@ -33,7 +34,8 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::function::{FunctionBody, NewFunction};
+pub use self::function::{FUNCTION_QUERY, FunctionBody, NewFunction, RETURN};
+pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
 pub use self::spelling::Spelling;
@@ -115,7 +117,15 @@ pub enum Syntax {
         if_exists: bool,
         cascade: bool,
     },
+    /// `ALTER FUNCTION ... OWNER TO`.
+    TransferFunction {
+        name: ObjectName,
+        parameters: Option<Vec<NewColumn>>,
+        to: RoleName,
+    },
     ShowCreateFunction(ObjectName),
+    /// `EXECUTE` of the [`FUNCTION_QUERY`], with its argument.
+    DumpFunction(Box<ast::Expr>),
     /// Of a query, or of the creation of a view or an index.
     Explain(Box<Syntax>, ExplainOptions),
     ExplainExisting(ObjectName, ExplainOptions),
@@ -254,7 +264,7 @@ pub fn end_of_call(text: &str, within: usize) -> usize {
 
 /// The statements in a text, each with its command tag.
 pub fn statements(text: &str) -> Result<Vec<(&'static str, Syntax)>> {
-    let (mut reader, mut statements) = (Reader::new(text)?, Vec::new());
+    let (mut reader, mut statements) = (Reader::of(text, tokens::of_client(text)?), Vec::new());
     loop {
         while reader.parser.consume_token(&Token::SemiColon) {}
         if reader.at_end() {
@@ -286,8 +296,11 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Result<Self> {
-        let tokens = tokenize(text)?;
-        Ok(Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text })
+        Ok(Self::of(text, tokenize(text)?))
+    }
+
+    fn of(text: &'a str, tokens: Vec<TokenWithSpan>) -> Self {
+        Self { budget: dialect::budget(tokens.len()), parser: dialect::parser(tokens), text }
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {
@@ -334,6 +347,11 @@ impl<'a> Reader<'a> {
             }
             _ if let Some(replace) = self.eat_create("function") => ("CREATE FUNCTION", self.create_function(replace)?),
             _ if self.eat("drop function") => ("DROP FUNCTION", self.drop_function()?),
+            _ if self.eat("alter function") => ("ALTER FUNCTION", self.alter_function()?),
+            _ if self.eat("prepare dumpfunc") => ("PREPARE", self.prepare_function_query()?),
+            _ if self.eat("execute dumpfunc") => {
+                ("SELECT", Syntax::DumpFunction(self.with(Parser::parse_expr)?.into()))
+            }
             _ if self.eat("create sink") => ("CREATE SINK", self.create_sink()?),
             _ if self.eat("alter sink") => ("ALTER SINK", self.alter_sink()?),
             _ if self.eat("drop sink") => ("DROP SINK", self.drop(Noun::Sink)?),

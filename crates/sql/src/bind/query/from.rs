@@ -16,9 +16,9 @@ use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, bounded, shown_columns};
 use crate::error::{AMBIGUOUS_COLUMN, refuse, unsupported};
-use crate::introspect::pg_catalog::{self, CatalogTable};
+use crate::introspect::pg_catalog::{self, CatalogTable, is_catalogs};
 use crate::introspect::system::SystemView;
-use crate::parse::fold;
+use crate::parse::{fold, quote_qualified};
 use crate::rel::{JoinKind, Rel, Source, rejects_nulls};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::Type;
@@ -227,6 +227,7 @@ impl Binder<'_> {
         let (schema, name, _) = self.qualified(written)?;
         let schema = match schema {
             None if self.ctes.iter().any(|cte| cte.name == name) => return Ok(FromItem::alias(name)),
+            _ if let Some((_, relation)) = self.stored_relation(written)? => quote_qualified(&relation.name),
             None if !is_catalogs(&name) => split(&self.own_name(written)?).0.into(),
             schema => schema.unwrap_or("pg_catalog".into()),
         };
@@ -242,22 +243,28 @@ impl Binder<'_> {
                 is_reread && cte.table.rel.is_volatile(),
                 "random() in a WITH query that is read twice, or by a recursion,",
             )])?;
+            let key = key_columns(&cte.table).filter(|_| cte.is_inlined);
             let Table { rel, columns } = cte.table.clone();
-            return self.table(
-                rel,
-                columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),
-            );
+            let values = columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into()));
+            let table = self.table(rel, values.collect())?;
+            self.note_key(&table, &key.unwrap_or_default());
+            return Ok(table);
         }
-        // The catalog comes first, so that no new relation changes what a stored query means.
-        let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs(&name));
-        match (schema.as_deref(), found.and_then(|name| self.context.catalog.find(&name))) {
+        let found = if self.is_stored {
+            self.stored_relation(written)?
+        } else {
+            // As in PostgreSQL, `pg_catalog` comes before the search path.
+            let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs(&name));
+            found.and_then(|name| self.context.catalog.find(&name))
+        };
+        match (schema.as_deref(), found) {
             (_, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
             (_, Some((_, relation))) if relation.noun() == Noun::Function => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a function"))))
             }
-            (None, Some((_, relation))) if relation.sink.is_some() => {
+            (_, Some((_, relation))) if relation.sink.is_some() && !self.is_stored => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a sink"))))
             }
             (_, Some((id, relation))) => {
@@ -274,12 +281,7 @@ impl Binder<'_> {
                     self.retyped(table, relation)?
                 };
                 self.refer(id, relation, written, has_alias, table.vars());
-                if let Kind::Table { key } = &relation.kind
-                    && !key.is_empty()
-                {
-                    let vars = table.vars();
-                    self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
-                }
+                self.note_key(&table, relation.key());
                 let stored = self.stored_references.iter().find(|it| it.relation == id);
                 let shown = stored.map_or_else(|| shown_columns(relation), |it| it.columns.clone());
                 let columns = shown.into_iter().map(|(index, name)| Output { name, ..table.columns[index].clone() });
@@ -287,14 +289,16 @@ impl Binder<'_> {
             }
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
                 let table = if self.is_dumping() { table.dumped() } else { table };
-                Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))
+                let table = self.scan(Source::Catalog(table), table.columns.iter().copied());
+                self.system_relation(table, written, has_alias)
             }
             _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
-                self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)
+                let table = self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)?;
+                self.system_relation(table, written, has_alias)
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
                 let table = self.scan(Source::System(view), view.columns().iter().copied());
-                match view {
+                let table = match view {
                     SystemView::Sessions => self.without_others_queries(table),
                     SystemView::Views | SystemView::Sinks => self.without_others_values(table, "name", &["error"]),
                     SystemView::Sources => {
@@ -302,7 +306,8 @@ impl Binder<'_> {
                     }
                     SystemView::BackfillPartitions => self.without_others_values(table, "upstream", &["scan_position"]),
                     _ => Ok(table),
-                }
+                }?;
+                self.system_relation(table, written, has_alias)
             }
             _ => {
                 let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
@@ -311,10 +316,19 @@ impl Binder<'_> {
         }
     }
 
+    /// Notes that the columns at these places, if any, are the primary key of an item.
+    fn note_key(&mut self, table: &Table, key: &[usize]) {
+        if !key.is_empty() {
+            let vars = table.vars();
+            self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
+        }
+    }
+
     /// `seamline.sessions` as this user may see it: only an admin sees what other users run.
     fn without_others_queries(&mut self, table: Table) -> Result<Table> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
         let is_admin = self.context.actor.rights(self.context.catalog)?.is_admin();
+        self.needs_to_see.extend(is_admin.then_some(Need::Role(Role::Admin)));
         let user = table.columns.iter().find(|column| column.name == "user_name").expect("one of its columns").var;
         let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.actor.login.name()));
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
@@ -329,13 +343,15 @@ impl Binder<'_> {
     fn without_others_values(&mut self, table: Table, of: &str, quote: &[&str]) -> Result<Table> {
         let rights = self.context.actor.rights(self.context.catalog)?;
         if rights.role >= Some(Role::Reader) {
+            self.needs_to_see.push(Need::Role(Role::Reader));
             return Ok(table);
         }
         let relation = table.columns.iter().find(|column| column.name == of).expect("one of its columns").var;
-        let is_readable = self.lookup(vec![relation.into()], |catalog, _| {
-            let readable = catalog.iter().filter(|(id, _)| rights.require(&Need::on(*id, Privileges::SELECT)).is_ok());
-            readable.map(|(_, it)| (it.name.clone(), "true".into())).collect()
-        })?;
+        let all = self.context.catalog.iter().map(|(id, it)| (Need::on(id, Privileges::SELECT), &it.name));
+        let (needs, names): (Vec<_>, Vec<_>) = all.filter(|(need, _)| rights.require(need).is_ok()).unzip();
+        self.needs_to_see.extend(needs);
+        let entries = |_: &_, _: &_| names.iter().map(|&name| (name.clone(), "true".into())).collect();
+        let is_readable = self.lookup(vec![relation.into()], entries)?;
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match quote.contains(&&*name) {
             true => (name, is_readable.clone().cast(Type::Boolean).choose(var.into(), Scalar::null(var.ty)).into()),
             false => (name, Scalar::from(var).into()),
@@ -386,9 +402,16 @@ impl Binder<'_> {
     }
 }
 
-/// Whether `pg_catalog` has a relation with this name.
-fn is_catalogs(name: &str) -> bool {
-    CatalogTable::named(name).is_some() || pg_catalog::view("pg_catalog", name).is_some()
+/// The places of a table's primary key among the outputs of a query that does nothing but list columns of that table.
+fn key_columns(query: &Table) -> Option<Vec<usize>> {
+    let Rel::Project(input, values) = &query.rel else { return None };
+    let Rel::Scan(Source::Relation(_, table), scanned) = &**input else { return None };
+    let place = |&column: &usize| {
+        let stored = Scalar::from(scanned.iter().find(|it| it.1 == column)?.0);
+        let (var, _) = values.iter().find(|(_, value)| *value == stored)?;
+        query.columns.iter().position(|output| output.var == *var)
+    };
+    table.key().iter().map(place).collect()
 }
 
 /// One side's column of a `USING` list, which from now on needs its table's name.

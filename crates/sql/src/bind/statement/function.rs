@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::ObjectName;
+use seamline_core::access::{AccessChange, Named, RoleName};
 use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
@@ -19,7 +20,6 @@ use crate::bind::expr::zone::Zones;
 use crate::error::{
     DUPLICATE_FUNCTION, INVALID_FUNCTION_DEFINITION, TYPE_MISMATCH, UNDEFINED_FUNCTION, refuse, unsupported,
 };
-use crate::introspect::definition;
 use crate::parse::{FunctionBody, NewColumn, NewFunction, fold};
 use crate::scalar::Scalar;
 use crate::value::Type;
@@ -37,19 +37,23 @@ fn has_types(function: &Relation, parameters: &[Column]) -> bool {
     function.columns.iter().map(Type::of).eq(parameters.iter().map(Type::of))
 }
 
+fn missing(function: &ObjectName) -> Error {
+    UNDEFINED_FUNCTION.error(format!("function {function} does not exist"))
+}
+
 impl<'a> Binder<'a> {
     pub(in crate::bind) fn find_function(
         &self,
         written: &ObjectName,
     ) -> Result<Option<(RelationId, &'a Arc<Relation>)>> {
-        let (schema, name, _) = self.qualified(written)?;
-        let found = self.find_name(schema.as_deref(), &format!("{name}()")).and_then(|name| self.find(&name));
+        let (schema, name, at) = self.qualified(written)?;
+        let by_name = || self.find(&self.find_name(schema.as_deref(), &format!("{name}()"))?);
+        let found = self.stored_literal_at(at).or_else(by_name);
         Ok(found.filter(|(_, it)| it.noun() == Noun::Function))
     }
 
-    pub(in crate::bind) fn existing_function(&self, written: &ObjectName) -> Result<&'a Relation> {
-        let missing = || UNDEFINED_FUNCTION.error(format!("function {written} does not exist"));
-        Ok(self.find_function(written)?.ok_or_else(missing)?.1)
+    pub(in crate::bind) fn existing_function(&self, written: &ObjectName) -> Result<(RelationId, &'a Arc<Relation>)> {
+        self.find_function(written)?.ok_or_else(|| missing(written))
     }
 
     pub(in crate::bind) fn create_function(&mut self, new: &NewFunction) -> Result<Command> {
@@ -107,20 +111,39 @@ impl<'a> Binder<'a> {
         if_exists: bool,
         cascade: bool,
     ) -> Result<Command> {
-        let types = written.map(parameters).transpose()?;
-        match self.find_function(name)?.filter(|(_, it)| types.is_none_or(|types| has_types(it, &types))) {
-            Some((_, function)) => {
+        match self.function_taking(name, written)? {
+            Some(function) => {
                 Ok(Command::Drop { names: vec![function.name.clone()], noun: Noun::Function, if_exists, cascade })
             }
             None if if_exists => Ok(Command::Together(Vec::new())),
-            None => Err(UNDEFINED_FUNCTION.error(format!("function {name} does not exist"))),
+            None => Err(missing(name)),
         }
     }
 
-    /// Whether a name has the schema of a user's function, so that no built-in one can be meant.
+    pub(in crate::bind) fn transfer_function(
+        &self,
+        name: &ObjectName,
+        written: Option<&[NewColumn]>,
+        to: &RoleName,
+    ) -> Result<Command> {
+        let function = self.function_taking(name, written)?.ok_or_else(|| missing(name))?;
+        Ok(Command::Access(AccessChange::Owner(Named::Relation(function.name.clone()), to.clone())))
+    }
+
+    /// The function with this name, if it has the types of any parameters that are `written`.
+    fn function_taking(&self, name: &ObjectName, written: Option<&[NewColumn]>) -> Result<Option<&'a Relation>> {
+        let (types, found) = (written.map(parameters).transpose()?, self.find_function(name)?.map(|(_, it)| &**it));
+        Ok(found.filter(|it| types.is_none_or(|types| has_types(it, &types))))
+    }
+
+    /// Whether a name is known to be that of a user's function, so that no built-in one can be meant: by its schema, or in
+    /// stored SQL by its reference.
     pub(in crate::bind) fn is_users_function(&self, written: &ObjectName) -> Result<bool> {
-        let has_schema = self.qualified(written)?.0.is_some_and(|schema| self.context.catalog.has_schema(&schema));
-        Ok(has_schema && self.find_function(written)?.is_some_and(|(id, _)| self.may_call(id)))
+        let (schema, _, at) = self.qualified(written)?;
+        if self.is_stored {
+            return Ok(self.stored_literal_at(at).is_some());
+        }
+        Ok(schema.is_some_and(|it| self.context.catalog.has_schema(&it)) && self.find_function(written)?.is_some())
     }
 
     /// Stored SQL calls only the functions that it is known to depend on.
@@ -161,7 +184,7 @@ impl<'a> Binder<'a> {
         if sql.zone.is_some() {
             zones.literals = Zones::all(sql.zone.clone()).literals;
         }
-        let (value, clocks) = self.apart(&definition::query(sql, self.context.catalog), |binder| {
+        let (value, clocks) = self.apart(&sql.text, |binder| {
             (binder.zones, binder.stored_references) = (zones, sql.references.clone());
             Ok((binder.function_body(function, arguments)?, std::mem::take(&mut binder.scope().subqueries)))
         })?;
@@ -170,7 +193,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The result of the function whose definition is this binder's text.
-    fn function_body(&mut self, function: &Relation, arguments: Vec<Scalar>) -> Result<Scalar> {
+    pub(super) fn function_body(&mut self, function: &Relation, arguments: Vec<Scalar>) -> Result<Scalar> {
         let FunctionBody { returns, is_strict, expr, .. } = FunctionBody::parse(self.text)?;
         let ty = Type::of(&declared_column(String::new(), &returns)?).unbounded();
         let item = FromItem::alias(split(&function.name).1.trim_end_matches("()").into());

@@ -9,5 +9,6 @@ pub mod expiry;
 mod function;
 mod index_key;
 mod returning;
+mod show;
 pub mod upgrade;
 pub mod watch;
