@@ -8,6 +8,7 @@ fn main() {
         "gz_decompress",
         "kafka_lz4_decompress",
         "kafka_zstd_decompress",
+        "kafka_op_new_ctrl_msg",
     ] {
         println!("cargo::rustc-link-arg=-Wl,--wrap=rd_{function}");
     }

@@ -29,7 +29,7 @@ const DEFAULT_TOMBSTONE_RETENTION_MS: i64 = 86_400_000;
 pub type Offsets = BTreeMap<i32, u64>;
 
 /// Each partition's first offset, and the one behind its last. A topic that doesn't exist has no partitions.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Bounds {
     pub starts: Offsets,
     pub ends: Offsets,

@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use super::brokers::{Brokers, Client, Offsets, Survey, TIMEOUT, connect};
 use super::decode::{Decoded, Decoder};
 use super::history_token::{self, LastReads, Mismatch};
+use super::moment::Moment;
 use super::progress::{Ends, Progress};
 use super::reader::{Reader, Round};
 use super::share::{self, Share};
@@ -79,7 +80,8 @@ impl Consumer {
             has_ends: false,
             reports_ends,
         };
-        let reader = Reader { brokers, progress: Progress::new(brokers, offsets), decoder, share, batches, rounds };
+        let progress = Progress::new(brokers, decoder.table(), offsets);
+        let reader = Reader { brokers, progress, decoder, share, batches, rounds };
         std::thread::scope(|scope| {
             let watching = scope.spawn(move || watcher.run(committed, surveyed, unconfirmed));
             let reading = if merges { reader.read_merged() } else { reader.read_as_fetched() };
@@ -187,7 +189,7 @@ impl Watcher<'_> {
         let needed = if self.reports_ends && !self.has_ends { all } else { leaders };
         let trouble = trouble.or_else(|| self.brokers.reach(&needed, &mut self.reached).err());
         if trouble.is_none() && !needed.is_empty() && (!self.has_ends || self.brokers.settings.has_deletions()) {
-            let at_ms = chrono::Utc::now().timestamp_millis();
+            let at = Moment::now();
             let offsets = match self.brokers.offsets(needed.into_keys(), Offset::End) {
                 Ok(offsets) => offsets,
                 Err(error) => return Ok((round, Some(error))),
@@ -195,7 +197,7 @@ impl Watcher<'_> {
             if !std::mem::replace(&mut self.has_ends, true) && self.reports_ends {
                 self.send(ConsumerEvent::Ends(offsets.clone()));
             }
-            round.ends = Some(Ends { at_ms, offsets });
+            round.ends = Some(Ends { at, offsets });
         }
         Ok((round, trouble))
     }

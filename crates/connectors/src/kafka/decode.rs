@@ -6,10 +6,11 @@ use std::mem::take;
 use std::ops::Range;
 
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::format::{Effect, History, Interpreter, NullArrays, Reason};
+use super::format::{Effect, Expectation, Findings, History, Interpreter, NullArrays, Reason};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
 use super::reject::{Reject, row_keys};
@@ -35,6 +36,8 @@ pub struct Decoded {
     /// In the order of their messages.
     pub rejects: Vec<Reject>,
     pub incomplete: Incomplete,
+    /// What some rows expect of the stored ones with their keys.
+    pub expectations: BTreeMap<usize, Expectation>,
 }
 
 pub struct Decoder {
@@ -43,6 +46,7 @@ pub struct Decoder {
     origins: Vec<Origin>,
     /// By row.
     null_arrays: BTreeMap<usize, NullArrays>,
+    expectations: BTreeMap<usize, Expectation>,
     /// Whether the table is to be emptied before these rows.
     truncates: bool,
     raw: Vec<u8>,
@@ -69,6 +73,7 @@ impl Decoder {
                 target.relation.merges_partitions(),
             )?,
             null_arrays: BTreeMap::new(),
+            expectations: BTreeMap::new(),
             truncates: false,
             rows: Rows::new(target),
             origins: Vec::new(),
@@ -78,6 +83,10 @@ impl Decoder {
             expanded_bytes: 0,
             row_sizes,
         })
+    }
+
+    pub fn table(&self) -> &Relation {
+        &self.rows.target().relation
     }
 
     /// What is to be committed with the offsets of the messages taken so far.
@@ -97,10 +106,15 @@ impl Decoder {
     }
 
     pub fn take(&mut self, message: Message) {
-        let Message { partition, offset, timestamp_ms, key, value, .. } = message;
-        let (before, origin) =
-            (self.rows.len(), self.origin(Stamp { place: (partition, offset), timestamp_ms }, [key, value]));
-        match self.interpreter.interpret(&mut self.rows, &message) {
+        let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
+        let (before, mut findings) = (self.rows.len(), Findings::default());
+        let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
+        let Findings { lsn, expectation } = findings;
+        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
+        if effect.is_ok() && self.rows.len() > before {
+            self.expectations.extend(expectation.map(|it| (self.rows.len() - 1, it)));
+        }
+        match effect {
             Ok(Effect::Rows(null_arrays)) => {
                 if !null_arrays.columns.is_empty() {
                     self.null_arrays.insert(self.rows.len() - 1, null_arrays);
@@ -128,7 +142,7 @@ impl Decoder {
 
     /// Rejects a message that can't be had.
     pub fn pass_over(&mut self, partition: i32, offset: u64, reason: Reason) {
-        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms: None }, [None, None]);
+        let origin = self.origin(Stamp { place: (partition, offset), ..Stamp::default() }, [None, None]);
         self.rejected.push((origin, reason));
     }
 
@@ -154,15 +168,7 @@ impl Decoder {
         let reject = |origin: &Origin, reason| {
             let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
             let rows_before = kept.partition_point(|&row| self.origins[row].number < origin.number);
-            Reject {
-                place: origin.stamp.place,
-                timestamp_ms: origin.stamp.timestamp_ms,
-                reason,
-                key,
-                message,
-                rows_before,
-                ..Reject::default()
-            }
+            Reject { key, message, rows_before, ..Reject::without_message(origin.stamp, reason) }
         };
         let mut incomplete = Incomplete::new();
         let dependent = |&row: &usize| Dependent {
@@ -187,9 +193,17 @@ impl Decoder {
         rejected.sort_by_key(|(origin, _)| origin.number);
         let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
         let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
+        let expectations = take(&mut self.expectations).into_iter();
+        let expectations = expectations.filter_map(|(row, it)| Some((kept.binary_search(&row).ok()?, it))).collect();
         self.clear();
         self.find_row_keys(&mut rejects)?;
-        Ok(Decoded { replay: Replay { truncates: take(&mut self.truncates), ..replay }, stamps, rejects, incomplete })
+        Ok(Decoded {
+            replay: Replay { truncates: take(&mut self.truncates), ..replay },
+            stamps,
+            rejects,
+            incomplete,
+            expectations,
+        })
     }
 
     /// Gives each reject the key of the row that it is about, if that can be told. The decoder must be empty.
@@ -221,6 +235,7 @@ impl Decoder {
         self.rows.clear();
         self.origins.clear();
         self.null_arrays.clear();
+        self.expectations.clear();
         self.interpreter.end_batch();
         (self.raw, self.messages, self.expanded_bytes) = Default::default();
     }

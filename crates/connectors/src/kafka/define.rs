@@ -9,7 +9,7 @@ use seamline_core::source::{Secret, Source, SourceState};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_sql::Type;
 
-use super::brokers::{Bounds, Brokers, Offsets};
+use super::brokers::{Bounds, Brokers};
 use super::format::{Declarations, Format};
 use super::settings::Settings;
 use super::{share, start, stop, thread};
@@ -54,6 +54,7 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     let down = |reason: &str| format!("the source is down, and will be tried until it is up: {reason}");
     match bounds {
         Ok(bounds) if bounds.starts.is_empty() => notices.push(down("its topic does not exist")),
+        Ok(bounds) if settings.is_partial => settings.accept_loss(bounds),
         Ok(bounds) => settings.starts = bounds.starts,
         Err(error) => notices.push(down(&error.message)),
     }
@@ -108,13 +109,15 @@ pub async fn alter(
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
-    settings.start = before.start;
+    (settings.start, settings.loss_accepted_until) = (before.start, before.loss_accepted_until);
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
+    if accepts_loss {
+        settings.accept_loss(known(bounds.clone())?);
+    }
     let moves_start = new.option("start_at") != old.option("start_at") || sets_start && table.is_stopped();
     if moves_start {
-        settings.starts = starts(bounds)?;
-        read_again(&mut new, &mut settings, "its start has changed").await?;
+        read_again(&mut new, &mut settings, bounds, "its start has changed").await?;
         if !settings.is_partial {
             check_untrimmed(&settings, "also set history = 'partial'")?;
         }
@@ -122,14 +125,12 @@ pub async fn alter(
         || discriminant(&settings.serialization) != discriminant(&before.serialization)
     {
         check_not_attached(&old)?;
-        read_again(&mut new, &mut settings, "its format has changed").await?;
-        settings.starts = starts(bounds)?;
+        read_again(&mut new, &mut settings, bounds, "its format has changed").await?;
         if !accepts_loss {
             check_untrimmed(&settings, "also set history = 'partial'; another format has the topic read again")?;
         }
     } else if new.option("truncated_at").is_some_and(|at| Some(at) != old.option("truncated_at")) {
-        read_again(&mut new, &mut settings, "it was truncated upstream").await?;
-        settings.starts = starts(bounds)?;
+        read_again(&mut new, &mut settings, bounds, "it was truncated upstream").await?;
         if !accepts_loss {
             check_untrimmed(
                 &settings,
@@ -137,9 +138,7 @@ pub async fn alter(
             )?;
         }
     } else {
-        if accepts_loss {
-            (settings.starts, settings.loss_accepted_at_ms) = (starts(bounds)?, chrono::Utc::now().timestamp_millis());
-        } else if let Err(error) = bounds {
+        if let Err(error) = bounds {
             notices.push(format!("the source is down with these options: {}", error.message));
         }
         if (sets_decoding || table.is_stopped()) && !table.is_in_first_copy() {
@@ -159,8 +158,8 @@ pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<
     let old = table.source.clone().expect("a table with a source");
     let (mut settings, mut new): (Settings, _) = (vault.open(&old.settings)?, old.clone());
     check_not_attached(&old)?;
-    settings.starts = starts(probe(&settings).await?)?;
-    read_again(&mut new, &mut settings, "REFRESH TABLE asked for it").await?;
+    let bounds = probe(&settings).await?;
+    read_again(&mut new, &mut settings, bounds, "REFRESH TABLE asked for it").await?;
     if !settings.is_partial {
         check_untrimmed(&settings, "first run ALTER TABLE ... SET (history = 'partial')")?;
     }
@@ -168,7 +167,11 @@ pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<
     Ok(Command::AlterSource { table: id, old, new, slot: None })
 }
 
-async fn read_again(source: &mut Source, settings: &mut Settings, reason: &str) -> Result<()> {
+async fn read_again(source: &mut Source, settings: &mut Settings, bounds: Result<Bounds>, reason: &str) -> Result<()> {
+    match known(bounds)? {
+        bounds if settings.is_partial => settings.accept_loss(bounds),
+        bounds => (settings.starts, settings.loss_accepted_until) = (bounds.starts, Default::default()),
+    }
     source.refreshes += 1;
     source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };
     start::resolve(source.option("start_at"), settings).await.map(|start| settings.start = start)
@@ -202,10 +205,10 @@ fn check_untrimmed(settings: &Settings, remedy: &str) -> Result<()> {
     )))
 }
 
-/// Where the partitions begin, for a change that can't be made without knowing.
-fn starts(bounds: Result<Bounds>) -> Result<Offsets> {
-    let starts = bounds.map_err(|error| invalid(format!("the topic can't be read: {}", error.message)))?.starts;
-    if starts.is_empty() { Err(invalid("the topic does not exist")) } else { Ok(starts) }
+/// The partitions' bounds, for a change that can't be made without them.
+fn known(bounds: Result<Bounds>) -> Result<Bounds> {
+    let bounds = bounds.map_err(|error| invalid(format!("the topic can't be read: {}", error.message)))?;
+    if bounds.starts.is_empty() { Err(invalid("the topic does not exist")) } else { Ok(bounds) }
 }
 
 /// Fails if librdkafka refuses the settings. The inner result is the brokers' answer.

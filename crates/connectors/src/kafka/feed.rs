@@ -8,7 +8,7 @@ use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use seamline_core::Error;
 
 use super::brokers::Client;
-use super::native::mark_of;
+use super::native::{is_marker, mark_of};
 use super::packed::{Packed, Unpacked};
 
 /// Why a consumer can read no further.
@@ -27,7 +27,16 @@ impl From<Error> for Halt {
 pub enum Fetched<'a> {
     Whole(BorrowedMessage<'a>),
     Unpacked(OwnedMessage),
-    TooLarge { partition: i32, offset: u64, bytes: u64 },
+    TooLarge {
+        partition: i32,
+        offset: u64,
+        bytes: u64,
+    },
+    /// The end of a transaction, which takes an offset.
+    Marker {
+        partition: i32,
+        offset: u64,
+    },
 }
 
 impl Fetched<'_> {
@@ -41,6 +50,7 @@ impl Fetched<'_> {
                 Fetched::Unpacked(OwnedMessage::new(value, key, String::new(), time, partition, offset, headers))
             }
             Self::Unpacked(message) => Fetched::Unpacked(message),
+            Self::Marker { partition, offset } => Fetched::Marker { partition, offset },
             Self::TooLarge { partition, offset, bytes } => Fetched::TooLarge { partition, offset, bytes },
         }
     }
@@ -55,7 +65,7 @@ impl Fetched<'_> {
         match self {
             Self::Whole(message) => message.partition(),
             Self::Unpacked(message) => message.partition(),
-            Self::TooLarge { partition, .. } => *partition,
+            Self::TooLarge { partition, .. } | Self::Marker { partition, .. } => *partition,
         }
     }
 
@@ -63,7 +73,7 @@ impl Fetched<'_> {
         match self {
             Self::Whole(message) => message.offset() as u64,
             Self::Unpacked(message) => message.offset() as u64,
-            Self::TooLarge { offset, .. } => *offset,
+            Self::TooLarge { offset, .. } | Self::Marker { offset, .. } => *offset,
         }
     }
 
@@ -71,7 +81,7 @@ impl Fetched<'_> {
         match self {
             Self::Whole(message) => message.payload(),
             Self::Unpacked(message) => message.payload(),
-            Self::TooLarge { .. } => None,
+            Self::TooLarge { .. } | Self::Marker { .. } => None,
         }
     }
 
@@ -79,7 +89,7 @@ impl Fetched<'_> {
         match self {
             Self::Whole(message) => message.timestamp().to_millis(),
             Self::Unpacked(message) => message.timestamp().to_millis(),
-            Self::TooLarge { .. } => None,
+            Self::TooLarge { .. } | Self::Marker { .. } => None,
         }
     }
 }
@@ -111,6 +121,10 @@ impl<'a> Feed<'a> {
                 // A log that was cut back, after an unclean election, has other messages under these offsets.
                 Some(Ok(message)) if (message.offset() as u64) < next(message.partition()) => {
                     return Err(Halt::Kafka(KafkaError::MessageConsumption(Code::OffsetOutOfRange)));
+                }
+                Some(Ok(message)) if is_marker(&message) => {
+                    let (partition, offset) = (message.partition(), message.offset() as u64);
+                    return Ok(Some(Polled::Message(Fetched::Marker { partition, offset })));
                 }
                 Some(Ok(message)) => match Packed::behind(&message) {
                     None => return Ok(Some(Polled::Message(Fetched::Whole(message)))),

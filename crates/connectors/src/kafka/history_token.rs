@@ -18,7 +18,9 @@ use seamline_core::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::format::History;
+use super::gaps::Gap;
 use super::message::Message;
+use super::moment::{Moment, Uptime};
 use super::packed::{Packed, Unpacked};
 
 /// How far a partition has been read. All but `last` is stored in the offset's history token, as JSON.
@@ -34,6 +36,13 @@ pub struct LastRead {
     pub skipped: u64,
     /// All that the partition had at this time has been read, in milliseconds since 1970.
     pub complete_at_ms: Option<i64>,
+    /// The same time, by the uptime of the machine that read it.
+    pub complete_at_uptime: Option<Uptime>,
+    /// Its last gap, until the messages which that makes suspect have been read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
+    /// For an attached table, where the partition ended when it was first read.
+    pub backlog_end: u64,
     /// The highest timestamp of the messages that have been taken, in milliseconds since 1970.
     pub max_timestamp_ms: Option<i64>,
     /// That of the topic which was read, if it has one.
@@ -53,6 +62,14 @@ impl LastRead {
     /// The offset to go on from.
     pub fn next(&self) -> u64 {
         self.last + self.skipped + 1
+    }
+
+    pub fn complete_at(&self) -> Option<Moment> {
+        Some(Moment { wall_ms: self.complete_at_ms?, uptime: self.complete_at_uptime })
+    }
+
+    pub fn set_complete_at(&mut self, at: Moment) {
+        (self.complete_at_ms, self.complete_at_uptime) = (Some(at.wall_ms), at.uptime);
     }
 }
 

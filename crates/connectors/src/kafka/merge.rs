@@ -80,12 +80,6 @@ impl<'a> Merge<'a> {
         Self { brokers, feed, partitions, heads, due, awaited, waited, last_fed, lsns }
     }
 
-    /// Whether it may have messages of this partition, which librdkafka counts as read.
-    pub fn holds(&self, partition: i32) -> bool {
-        let Partition { buffer, packed, .. } = &self.partitions[partition as usize];
-        !buffer.is_empty() || packed.iter().chain(&self.feed.packed).any(|batch| batch.partition == partition)
-    }
-
     /// The next message, unless that must be waited for. The caller must add it to `progress` before it asks for another.
     pub fn next(&mut self, progress: &mut Progress) -> Result<Option<Fetched<'static>>, Halt> {
         while let Some(&index) = self.awaited.last() {

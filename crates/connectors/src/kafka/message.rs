@@ -39,6 +39,7 @@ impl Mark {
     }
 }
 
+#[derive(Default)]
 pub struct Message<'a> {
     pub partition: i32,
     pub offset: u64,
@@ -47,6 +48,10 @@ pub struct Message<'a> {
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     pub mark: Mark,
+    /// The end of the last [gap](super::gaps) in its partition, if that may have had an earlier message of its key.
+    pub gap: Option<u64>,
+    /// Whether it was sent before its topic was attached. The table's rows may then be newer.
+    pub is_backlog: bool,
 }
 
 impl<'a> Message<'a> {
@@ -60,7 +65,7 @@ impl<'a> Message<'a> {
             timestamp_ms: fetched.timestamp().to_millis(),
             key,
             value,
-            mark: Mark::None,
+            ..Self::default()
         }
     }
 }

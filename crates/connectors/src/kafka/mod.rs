@@ -17,10 +17,12 @@ mod decode;
 mod define;
 mod feed;
 mod format;
+mod gaps;
 mod history_token;
 mod lag;
 mod merge;
 mod message;
+mod moment;
 mod native;
 mod omitted;
 mod packed;
@@ -40,6 +42,7 @@ mod stop;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod tombstones;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::session::run;

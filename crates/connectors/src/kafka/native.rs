@@ -2,16 +2,17 @@
 //! place of librdkafka's own, which is then known as `__real_`.
 
 use std::ffi::{CStr, CString, c_int, c_void};
+use std::sync::LazyLock;
 use std::time::Duration;
 use std::{ptr, slice};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use rdkafka::ClientContext;
 use rdkafka::bindings::*;
 use rdkafka::client::Client;
 use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::message::BorrowedMessage;
+use rdkafka::{ClientContext, Message as _};
 
 use super::message::Mark;
 use super::packed::{Codec, stand_in};
@@ -26,7 +27,51 @@ extern "C" fn __wrap_rd_kafka_metadata_update_op(_client: *mut c_void, _hints: *
     HANDLED
 }
 
+/// The key of the message that stands for a transaction's marker. No producer can know it.
+static MARKER_KEY: LazyLock<[u8; 16]> = LazyLock::new(rand::random);
+
+/// librdkafka's `rd_kafka_fetch_pos_t`.
+#[repr(C)]
+struct FetchPosition {
+    offset: i64,
+    leader_epoch: i32,
+    is_validated: u8,
+}
+
+/// Has a transaction's marker delivered as a message, which [`is_marker`] knows.
+///
+/// librdkafka would pass over it in silence, and its offset would look like one that compaction has emptied.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_op_new_ctrl_msg(
+    partition: *mut c_void,
+    version: i32,
+    buffer: *mut c_void,
+    at: FetchPosition,
+) -> *mut c_void {
+    let (key, mut message) = (&*MARKER_KEY, ptr::null_mut());
+    // SAFETY: the wrapped function makes this call with no key. A fetched message never frees its key, and this one is static.
+    unsafe {
+        rd_kafka_op_new_fetch_msg(&mut message, partition, version, buffer, at, key.len(), key.as_ptr(), 0, ptr::null())
+    }
+}
+
+/// Whether a fetched message is only the marker that ends a transaction.
+pub fn is_marker(message: &BorrowedMessage) -> bool {
+    message.key() == Some(&MARKER_KEY[..])
+}
+
 unsafe extern "C" {
+    fn rd_kafka_op_new_fetch_msg(
+        message: *mut *mut c_void,
+        partition: *mut c_void,
+        version: i32,
+        buffer: *mut c_void,
+        at: FetchPosition,
+        key_length: usize,
+        key: *const u8,
+        value_length: usize,
+        value: *const u8,
+    ) -> *mut c_void;
     fn __real_rd_slice_narrow_copy_relative(whole: *const c_void, part: *mut c_void, bytes: usize) -> c_int;
     fn __real_rd_gz_decompress(packed: *const u8, length: c_int, out_length: *mut u64) -> *mut c_void;
     fn __real_rd_kafka_lz4_decompress(

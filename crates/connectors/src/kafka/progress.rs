@@ -2,45 +2,79 @@
 //!
 //! > No offset is passed that may have had a message which the table needs, unless the user has accepted that.
 //!
-//! Retention removes a partition's first offsets, and the broker says so. Compaction leaves holes in silence, and they look
-//! like those of transactions. A removed row is harmless, as a later one has replaced it. A removed tombstone is not, but Kafka
-//! keeps each for `delete.retention.ms`. So a hole is harmless if the partition was read to its end more recently than that.
+//! Retention removes a partition's first offsets, and the broker says so. Compaction leaves gaps in silence, as aborted
+//! transactions do. A gap stops the table if it may have had [tombstones], and casts doubt on the [updates behind it](super::gaps).
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::{Duration, Instant};
 
+use rdkafka::Offset;
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 
 use super::brokers::{Brokers, Offsets};
+use super::gaps::Gap;
 use super::history_token::{LastRead, LastReads};
-use super::stop;
+use super::moment::Moment;
+use super::{stop, tombstones};
 
 /// How often the time at which an idle partition was complete is committed, in milliseconds.
 const COMMIT_IDLE_EVERY_MS: i64 = 10_000;
+/// The longest that an answer of [`tombstones`] is relied on, in milliseconds.
+const CHECK_TOMBSTONES_EVERY_MS: i64 = 10_000;
 
 /// Where partitions ended, when the brokers were asked at this time.
 pub struct Ends {
-    pub at_ms: i64,
+    pub at: Moment,
     pub offsets: Offsets,
 }
 
 pub struct Progress<'a> {
     brokers: &'a Brokers,
+    is_keyed: bool,
+    /// Whether the table may have rows that the topic hasn't given it.
+    is_attached: bool,
+    /// Whether earlier sessions have stored rows whose keys may come again in any partition.
+    has_merged_rows: bool,
     read: LastReads,
+    /// As of when the table needs nothing of the partitions that it has no offsets for: of any, and of those seen empty since.
+    unread_complete_at: Option<Moment>,
+    empty_at: BTreeMap<i32, Moment>,
     /// The partitions that have moved since the last batch.
     moved: BTreeSet<i32>,
     /// Where each partition ended before it was first fetched, if that is known.
     first_ends: Offsets,
     /// For each partition, an end that it has yet to reach, and the time of that.
-    goals: BTreeMap<i32, (u64, i64)>,
+    goals: BTreeMap<i32, (u64, Moment)>,
+    /// Until when each partition is known to keep its unread tombstones.
+    keeps_tombstones_until: BTreeMap<i32, Instant>,
     tombstone_retention_ms: OnceCell<Option<i64>>,
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(brokers: &'a Brokers, read: LastReads) -> Self {
-        let (moved, first_ends, goals, tombstone_retention_ms) = Default::default();
-        Self { brokers, read, moved, first_ends, goals, tombstone_retention_ms }
+    pub fn new(brokers: &'a Brokers, table: &Relation, read: LastReads) -> Self {
+        let is_attached = table.source.as_ref().is_some_and(|source| source.attached.is_some());
+        // A tombstone matters only to a row that the table has: from before its topic, or from another partition.
+        let unread_complete_at = match read.values().min_by_key(|read| read.complete_at_ms) {
+            Some(oldest) if table.merges_partitions() => oldest.complete_at(),
+            _ => (!is_attached).then(Moment::now),
+        };
+        Self {
+            brokers,
+            is_keyed: !table.key().is_empty(),
+            is_attached,
+            has_merged_rows: table.merges_partitions() && !read.is_empty(),
+            read,
+            unread_complete_at,
+            empty_at: BTreeMap::new(),
+            moved: BTreeSet::new(),
+            first_ends: Offsets::new(),
+            goals: BTreeMap::new(),
+            keeps_tombstones_until: BTreeMap::new(),
+            tombstone_retention_ms: OnceCell::new(),
+        }
     }
 
     /// The offset at which a partition goes on.
@@ -51,8 +85,16 @@ impl<'a> Progress<'a> {
     /// Prepares for a partition's first fetch.
     pub fn start(&mut self, partition: i32, ends: Option<&Ends>) -> Result<()> {
         self.first_ends.extend(ends.and_then(|ends| ends.offsets.get_key_value(&partition)));
-        if let Some(&offset) = self.brokers.settings.start.as_ref().and_then(|start| start.offsets.get(&partition)) {
-            self.skip_to(partition, offset);
+        let settings = &self.brokers.settings;
+        if let Some(start) = &settings.start
+            && let Some(&offset) = start.offsets.get(&partition)
+        {
+            // A time finds the first message that is left, and a gap just before that may have had later ones too.
+            let looks_back = self.is_attached
+                && self.is_keyed
+                && start.time.is_some()
+                && settings.starts.get(&partition).is_some_and(|&first| first < offset);
+            self.skip_to(partition, offset - u64::from(looks_back));
         }
         // The fetch would only fail.
         if self.brokers.settings.starts.get(&partition).is_some_and(|&start| start > self.next(partition)) {
@@ -70,9 +112,20 @@ impl<'a> Progress<'a> {
         Ok(())
     }
 
-    /// Moves on to librdkafka's `position`. If that is further, a transaction's marker lies just before it.
-    pub fn pass_marker(&mut self, partition: i32, position: u64) -> Result<()> {
-        self.check_hole(partition, position.saturating_sub(1)).map(|()| self.skip_to(partition, position))
+    /// Takes note of a transaction's marker.
+    pub fn pass_marker(&mut self, partition: i32, offset: u64) -> Result<()> {
+        self.check_hole(partition, offset).map(|()| self.skip_to(partition, offset + 1))
+    }
+
+    /// The end of the gap that makes a partition's last message suspect, if one does.
+    pub fn gap_before(&self, partition: i32) -> Option<u64> {
+        let read = self.read.get(&partition)?;
+        read.gap.filter(|gap| gap.suspect_until.is_none_or(|until| read.last < until)).map(|gap| gap.end)
+    }
+
+    /// Whether a partition's last message was there when the topic was attached.
+    pub fn is_in_backlog(&self, partition: i32) -> bool {
+        self.read.get(&partition).is_some_and(|read| read.last < read.backlog_end)
     }
 
     /// Takes note that a fetch has found no more messages. Compaction may have removed the last ones.
@@ -94,46 +147,93 @@ impl<'a> Progress<'a> {
         } else if low > next && !is_accepted {
             return Err(stop::deleted_unread(&settings.producer(partition), next..low));
         }
+        if low > next && (next > 0 || self.is_attached) {
+            self.pass_gap(partition, low);
+        }
         self.skip_to(partition, low);
         Ok(())
     }
 
     /// A partition that is still short of an earlier end keeps that as its goal, or a busy one might never reach any.
-    pub fn aim_at(&mut self, Ends { at_ms, offsets }: Ends) {
+    pub fn aim_at(&mut self, Ends { at, offsets }: Ends) {
         for (partition, end) in offsets {
-            self.goals.entry(partition).or_insert((end, at_ms));
+            self.goals.entry(partition).or_insert((end, at));
         }
     }
 
     /// The partitions that have moved since the last call.
     pub fn take_moved(&mut self) -> LastReads {
-        for (partition, (end, at_ms)) in take(&mut self.goals) {
+        for (partition, (end, at)) in take(&mut self.goals) {
             if self.next(partition) < end {
-                self.goals.insert(partition, (end, at_ms));
+                self.goals.insert(partition, (end, at));
             } else if let Some(read) = self.read.get_mut(&partition) {
                 let period = |ms| ms / COMMIT_IDLE_EVERY_MS;
-                if read.complete_at_ms.replace(at_ms).map(period) != Some(period(at_ms)) {
+                if read.complete_at_ms.map(period) != Some(period(at.wall_ms)) {
                     self.moved.insert(partition);
                 }
+                read.set_complete_at(at);
+            } else {
+                self.empty_at.insert(partition, at);
             }
         }
+        self.bound_gaps();
         take(&mut self.moved).into_iter().map(|partition| (partition, self.read[&partition].clone())).collect()
     }
 
-    /// Fails if compaction may have removed a deletion between what has been read and `end`.
-    fn check_hole(&self, partition: i32, end: u64) -> Result<()> {
-        let settings = &self.brokers.settings;
-        let read = self.read.get(&partition).filter(|read| read.next() < end && settings.has_deletions());
-        let Some(complete_at_ms) = read.and_then(|read| read.complete_at_ms) else { return Ok(()) };
+    /// Finds out how far the messages behind new gaps are suspect, and forgets the gaps that have none left. While the brokers
+    /// don't answer, all are.
+    fn bound_gaps(&mut self) {
+        let is_new = |partition: &i32| self.read[partition].gap.is_some_and(|gap| gap.suspect_until.is_none());
+        let new = Vec::from_iter(self.moved.iter().copied().filter(is_new));
+        let ends =
+            if new.is_empty() { Offsets::new() } else { self.brokers.offsets(new, Offset::End).unwrap_or_default() };
+        for (partition, read) in &mut self.read {
+            let next = read.next();
+            read.gap.take_if(|gap| {
+                gap.suspect_until = gap.suspect_until.or(ends.get(partition).copied());
+                gap.suspect_until.is_some_and(|until| until <= next)
+            });
+        }
+    }
+
+    /// Passes the offsets up to `end`, which have no messages. Fails if compaction may have removed a deletion from them.
+    fn check_hole(&mut self, partition: i32, end: u64) -> Result<()> {
+        let (settings, next) = (&self.brokers.settings, self.next(partition));
+        if next >= end || !self.is_keyed {
+            return Ok(());
+        }
         if self.tombstone_retention_ms.get().is_none() {
             let _ = self.tombstone_retention_ms.set(self.brokers.tombstone_retention_ms()?);
         }
-        let behind_ms = chrono::Utc::now().timestamp_millis() - complete_at_ms.max(settings.loss_accepted_at_ms);
-        match self.tombstone_retention_ms.get() {
-            Some(&Some(retention_ms)) if behind_ms > retention_ms => {
-                Err(stop::compacted_unread(&settings.producer(partition), self.next(partition)..end, retention_ms))
+        let Some(&Some(retention_ms)) = self.tombstone_retention_ms.get() else { return Ok(()) };
+        let now = Instant::now();
+        let may_have_rows = self.is_attached || next > 0 || self.has_merged_rows;
+        if settings.has_deletions()
+            && may_have_rows
+            && settings.loss_accepted_until.get(&partition).is_none_or(|&until| until < end)
+            && self.keeps_tombstones_until.get(&partition).is_none_or(|&until| until <= now)
+        {
+            let kept_ms =
+                tombstones::kept_for_ms(self.brokers, (partition, next), self.complete_at(partition), retention_ms)?;
+            if kept_ms <= 0 {
+                return Err(stop::compacted_unread(&settings.producer(partition), next..end, retention_ms));
             }
-            _ => Ok(()),
+            let until = now + Duration::from_millis(kept_ms.min(CHECK_TOMBSTONES_EVERY_MS) as u64);
+            self.keeps_tombstones_until.insert(partition, until);
+        }
+        self.pass_gap(partition, end);
+        Ok(())
+    }
+
+    fn pass_gap(&mut self, partition: i32, end: u64) {
+        self.entry(partition, end - 1).gap = self.is_keyed.then_some(Gap { end, suspect_until: None });
+    }
+
+    /// The table needs nothing more of what a partition had at this moment.
+    fn complete_at(&self, partition: i32) -> Option<Moment> {
+        match self.read.get(&partition) {
+            Some(read) => read.complete_at(),
+            None => self.empty_at.get(&partition).copied().or(self.unread_complete_at),
         }
     }
 
@@ -144,11 +244,15 @@ impl<'a> Progress<'a> {
         }
     }
 
-    /// A partition that is about to move. One that is new here gets `last`, and can have missed no deletion before now.
+    /// A partition that is about to move. One that is new here gets `last`.
     fn entry(&mut self, partition: i32, last: u64) -> &mut LastRead {
         self.moved.insert(partition);
-        let read = self.read.entry(partition).or_insert_with(|| LastRead { last, ..LastRead::default() });
-        read.complete_at_ms.get_or_insert_with(|| chrono::Utc::now().timestamp_millis());
-        read
+        let complete_at = self.complete_at(partition);
+        self.read.entry(partition).or_insert_with(|| {
+            let backlog_end = self.first_ends.get(&partition).copied().filter(|_| self.is_attached).unwrap_or(0);
+            let mut read = LastRead { last, backlog_end, ..LastRead::default() };
+            complete_at.into_iter().for_each(|at| read.set_complete_at(at));
+            read
+        })
     }
 }

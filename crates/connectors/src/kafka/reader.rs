@@ -123,14 +123,6 @@ impl Reader<'_> {
                 None => {}
             }
         }
-        for element in self.brokers.client.position().map_err(Halt::Kafka)?.elements() {
-            let partition = element.partition();
-            let is_held = feed.packed.as_ref().is_some_and(|batch| batch.partition == partition)
-                || merge.as_ref().is_some_and(|merge| merge.holds(partition));
-            if let (Offset::Offset(position), false) = (element.offset(), is_held) {
-                self.progress.pass_marker(partition, position as u64)?;
-            }
-        }
         Ok(())
     }
 
@@ -140,6 +132,7 @@ impl Reader<'_> {
             Fetched::Unpacked(ref message) => {
                 Message { mark: Mark::from_headers(message.headers()), ..Message::of(message) }
             }
+            Fetched::Marker { partition, offset } => return self.progress.pass_marker(partition, offset),
             Fetched::TooLarge { partition, offset, bytes } => {
                 let reason = self.share.reason_to_reject(bytes)?;
                 return self
@@ -151,7 +144,8 @@ impl Reader<'_> {
         let Message { partition, offset, digest, timestamp_ms, .. } = message;
         self.progress.take(partition, offset, Some(digest), timestamp_ms)?;
         if self.brokers.settings.start.as_ref().is_none_or(|start| !start.leaves_out(partition, offset, timestamp_ms)) {
-            self.decoder.take(message);
+            let (gap, is_backlog) = (self.progress.gap_before(partition), self.progress.is_in_backlog(partition));
+            self.decoder.take(Message { gap, is_backlog, ..message });
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use seamline_core::write::Put;
 use seamline_core::{RelationId, Result};
 
 use super::settings::{Settings, partition_of};
+use super::stamps::Stamp;
 use crate::rows::shortened;
 
 /// A message's partition and offset.
@@ -40,8 +41,24 @@ pub struct Reject {
     pub row_key: Option<RowKey>,
     /// Of one that is read from the table: whether it had a `row_key` when it was written.
     pub was_filed: bool,
+    /// Until it is filed, those of its message's [`Stamp`].
+    pub lsn: u64,
+    pub gap: Option<u64>,
     /// How many rows of its batch came before it.
     pub rows_before: usize,
+}
+
+impl Reject {
+    /// One that lacks its message, so that no retry applies it and no later one clears it.
+    pub fn without_message(Stamp { place, timestamp_ms, lsn, gap }: Stamp, reason: String) -> Self {
+        Self { place, timestamp_ms, lsn, gap, reason, ..Self::default() }
+    }
+
+    /// Its row key and its stamp, if the key is known.
+    pub fn keyed_stamp(&self) -> Option<(&[u8], Stamp)> {
+        let &Self { place, timestamp_ms, lsn, gap, .. } = self;
+        Some((self.row_key.as_deref()?, Stamp { place, timestamp_ms, lsn, gap }))
+    }
 }
 
 /// The [`RowKey`] of each row, given all columns and the indices of the key's.

@@ -19,7 +19,8 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::format::{is_definition_mismatch, stored_in_doubt};
+use super::format::{IN_KEY_CHANGE, is_definition_mismatch, stored_in_doubt};
+use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Incomplete, Replaced};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
 use super::stamps::{Arrival, Stamp, Stamps};
@@ -30,6 +31,8 @@ use crate::job::Job;
 const BYTES_PER_REJECT: usize = 96;
 const STALE: &str = "it omits a value that an earlier message of its key may have changed, and that one was rejected. \
     See that one's reason; or give the table upstream REPLICA IDENTITY FULL, and update the row there";
+const MISSED: &str = "it omits a value that a removed message may have changed. Give the table upstream REPLICA \
+    IDENTITY FULL, and update the row there, so that it is sent whole";
 const TOO_LATE: &str = "a later message of its key, in another partition, came first, and omits a value or was \
     rejected. Send the whole row again, and delete this reject";
 
@@ -46,6 +49,7 @@ pub struct Rejects<'a> {
     last_rejected_at: i64,
     /// If the table's partitions are merged.
     stamps: Option<Stamps>,
+    since_gap: KeysSinceGap,
     /// In a keyed table, the `rejected_at` of the last reject after which any row has been written.
     pub followed_through: i64,
 }
@@ -63,6 +67,7 @@ impl<'a> Rejects<'a> {
             followed,
             stamps,
             table,
+            since_gap: KeysSinceGap::default(),
             index: HashMap::new(),
             index_bytes: 0,
             last_rejected_at: followed_through,
@@ -103,7 +108,8 @@ impl<'a> Rejects<'a> {
 
     /// The writes for a batch, to the table, its rejects and its stamps.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
-        let Decoded { mut replay, stamps, rejects, incomplete } = decoded;
+        let Decoded { mut replay, stamps, rejects, incomplete, expectations } = decoded;
+        let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty();
         self.check_skippable(&rejects)?;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
         if replay.truncates {
@@ -112,15 +118,19 @@ impl<'a> Rejects<'a> {
         }
         if self.followed.key().is_empty() {
             rejects.into_iter().for_each(|reject| self.add(reject, &mut changes));
-        } else if self.stamps.is_some() || !(self.index.is_empty() && rejects.is_empty() && incomplete.is_empty()) {
+        } else if self.stamps.is_some()
+            || needs_stored_rows
+            || !(self.index.is_empty() && rejects.is_empty())
+            || stamps.iter().any(|stamp| stamp.gap.is_some())
+        {
             let keys = row_keys(replay.put.rows.columns(), self.followed.key())?;
             if let Some(stored) = &mut self.stamps {
                 let of_rows = keys.iter().map(|key| key.data()).zip(stamps.iter().copied());
-                let messages = Vec::from_iter(of_rows.chain(rejects.iter().filter_map(keyed_stamp)));
+                let messages = Vec::from_iter(of_rows.chain(rejects.iter().filter_map(Reject::keyed_stamp)));
                 stored.load(job, messages).await?;
             }
-            let mut replaced = Replaced::new(self.followed, &replay, &keys);
-            if !incomplete.is_empty() {
+            let mut replaced = Replaced::new(self.followed, &replay, &keys, &expectations);
+            if needs_stored_rows {
                 // Earlier batches may have inserted or deleted their rows.
                 let snapshot = job.settled().await?;
                 replaced.load(&*snapshot, &incomplete).await?;
@@ -163,25 +173,34 @@ impl<'a> Rejects<'a> {
                 is_kept.resize(rows.end, false);
                 continue;
             }
+            let [old, new] = [row, rows.end - 1].map(|row| keys.row(row).data());
+            let (is_behind_gap, last) = (self.since_gap.note(old, stamps[row]), stamps[rows.end - 1]);
+            self.since_gap.note(new, last);
+            if last.gap.is_none()
+                && !self.index.contains_key(new)
+                && let Some(reason) = replaced.surprise(rows.end - 1)
+            {
+                self.add(Reject::without_message(last, reason), changes);
+            }
             // An update that omits a value is two rows: the deletion of the one that has the value, and the new one.
             let Some(dependent) = incomplete.remove(&(row + 1)) else {
-                self.supersede(keys.row(row).data(), changes);
+                self.supersede(old, changes);
                 replaced.write(row);
                 is_kept.push(true);
                 self.followed_through = self.last_rejected_at;
                 continue;
             };
-            let [old, new] = [row, row + 1].map(|row| keys.row(row).data());
             let is_stale = self.index.contains_key(old);
             let doubt = match is_stale {
-                false => replaced.doubt(row + 1, &dependent),
+                false if is_behind_gap && !dependent.omitted.is_empty() => Some(MISSED.into()),
+                false => replaced.doubt(row + 1, &dependent, is_behind_gap),
                 // The stored row is out of date, but the event has the true one, in which those arrays are null too.
                 // So the loop goes on with these two as with any other rows.
                 true if dependent.omitted.is_empty() && dependent.null_arrays.has_before => continue,
                 true if dependent.has_separate_deletion => Some(replaced.unknown(&dependent)),
                 true => Some(STALE.into()),
             };
-            let lacks_value = is_stale && !dependent.omitted.is_empty();
+            let lacks_value = (is_stale || is_behind_gap) && !dependent.omitted.is_empty();
             let verdict = match doubt {
                 Some(reason) if lacks_value || self.followed.is_blocked_by_rejects() => Err(reason),
                 doubt => replaced.replace(row + 1, &dependent).map(|()| doubt),
@@ -195,7 +214,7 @@ impl<'a> Rejects<'a> {
                 Ok(doubt) => {
                     [old, new].into_iter().for_each(|key| self.supersede(key, changes));
                     if let Some(doubt) = doubt {
-                        self.add(without_message(stamps[row + 1], stored_in_doubt(&doubt)), changes);
+                        self.add(Reject::without_message(stamps[row + 1], stored_in_doubt(&doubt)), changes);
                     }
                 }
                 Err(reason) => {
@@ -205,6 +224,8 @@ impl<'a> Rejects<'a> {
                     }
                     // A later message for the new key wouldn't remove a row that the old one still has.
                     let row_key = (deletes || old == new).then(|| new.into());
+                    let prefixes = [(is_behind_gap, BEHIND_GAP), (dependent.null_arrays.is_new_key, IN_KEY_CHANGE)];
+                    let reason = String::from_iter(prefixes.iter().filter(|it| it.0).map(|it| it.1)) + &reason;
                     self.add(Reject { row_key, reason, ..dependent.reject }, changes);
                 }
             }
@@ -227,11 +248,14 @@ impl<'a> Rejects<'a> {
         true
     }
 
-    fn add_unless_superseded(&mut self, reject: Reject, changes: &mut Changes) {
-        let Some((key, stamp)) = keyed_stamp(&reject) else { return self.add(reject, changes) };
+    fn add_unless_superseded(&mut self, mut reject: Reject, changes: &mut Changes) {
+        let Some((key, stamp)) = reject.keyed_stamp() else { return self.add(reject, changes) };
         match self.arrival(key, stamp, changes) {
             Arrival::InOrder => {
                 self.note(key, stamp, false);
+                if self.since_gap.note(key, stamp) {
+                    reject.reason.insert_str(0, BEHIND_GAP);
+                }
                 self.add(reject, changes);
             }
             Arrival::Superseded => {}
@@ -286,19 +310,9 @@ impl<'a> Rejects<'a> {
     }
 }
 
-/// A reject that lacks its message, so that no retry applies it and no later one clears it.
-fn without_message(Stamp { place, timestamp_ms }: Stamp, reason: String) -> Reject {
-    Reject { place, timestamp_ms, reason, ..Reject::default() }
-}
-
 /// The reject for a message that can't be put in its order any more.
 fn too_late(stamp: Stamp) -> Reject {
-    without_message(stamp, TOO_LATE.into())
-}
-
-/// A reject's row key and its stamp, if the key is known.
-fn keyed_stamp(reject: &Reject) -> Option<(&[u8], Stamp)> {
-    Some((reject.row_key.as_deref()?, Stamp { place: reject.place, timestamp_ms: reject.timestamp_ms }))
+    Reject::without_message(stamp, TOO_LATE.into())
 }
 
 /// The same write, with only the rows that are kept.

@@ -24,6 +24,7 @@ use super::brokers::{Brokers, Offsets};
 use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
 use super::format::{History, IN_KEY_CHANGE};
+use super::gaps::BEHIND_GAP;
 use super::history_token::{LastRead, LastReads};
 use super::lag::LagMeter;
 use super::message::{Mark, Message};
@@ -348,15 +349,18 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
     for &Reject { place: (partition, offset), timestamp_ms, ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
-        let mark = if reason.starts_with(IN_KEY_CHANGE) { Mark::NewKey } else { Mark::None };
+        let gap = reason.starts_with(BEHIND_GAP).then_some(offset);
+        let mark =
+            if reason.trim_start_matches(BEHIND_GAP).starts_with(IN_KEY_CHANGE) { Mark::NewKey } else { Mark::None };
         decoder.take(Message {
             partition,
             offset,
-            digest: 0,
             timestamp_ms,
             key: key.as_deref(),
             value: message.as_deref(),
             mark,
+            gap,
+            ..Message::default()
         });
     }
     let (mut decoded, times) =

@@ -6,6 +6,7 @@ use rdkafka::ClientConfig;
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
+use super::brokers::Bounds;
 use super::format::{Declarations, Format, Serialization};
 use super::registry::Registry;
 use crate::options::{Options, invalid};
@@ -40,9 +41,12 @@ pub struct Settings {
     /// Whether `history = 'partial'` was given.
     #[serde(default)]
     pub is_partial: bool,
-    /// When `ALTER TABLE` last set that, in milliseconds since 1970. What compaction had removed by then is not missed.
+    /// When `ALTER TABLE` last set that, in milliseconds since 1970.
     #[serde(default)]
     pub loss_accepted_at_ms: i64,
+    /// Where the partitions ended then. The tombstones that compaction removes before those ends are not missed.
+    #[serde(default)]
+    pub loss_accepted_until: BTreeMap<i32, u64>,
     /// Whether a topic without an id is taken to be the same as before, when nothing is left to show that.
     #[serde(default)]
     pub trusts_topic_name: bool,
@@ -54,15 +58,23 @@ pub struct Settings {
 }
 
 /// Where a table begins to read its topic.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Start {
     /// A partition that was added later begins at 0.
     pub offsets: BTreeMap<i32, u64>,
     /// If it begins at a time: that, in milliseconds since 1970, and where the partitions ended when it was set.
     pub time: Option<(i64, BTreeMap<i32, u64>)>,
+    /// If it begins at `latest`: when that was, in milliseconds since 1970.
+    #[serde(default)]
+    pub latest_at_ms: Option<i64>,
 }
 
 impl Start {
+    /// The time from which it takes all messages, if that is known.
+    pub fn time_ms(&self) -> Option<i64> {
+        self.time.as_ref().map(|&(ms, _)| ms).or(self.latest_at_ms)
+    }
+
     /// Whether a message lies behind the start only because timestamps are out of order. One that was sent after the start was
     /// set can't be in any history, and so is never left out.
     pub fn leaves_out(&self, partition: i32, offset: u64, timestamp_ms: Option<i64>) -> bool {
@@ -137,6 +149,7 @@ impl Settings {
             start: None,
             is_partial,
             loss_accepted_at_ms: 0,
+            loss_accepted_until: BTreeMap::new(),
             trusts_topic_name,
             revision: 0,
             properties,
@@ -148,6 +161,12 @@ impl Settings {
         let value = |property| self.properties.iter().find(|(key, _)| key == property).map(|(_, value)| value.clone());
         let secrets = SECRETS.into_iter().filter_map(move |(option, property)| Some((option, value(property)?)));
         secrets.chain(self.serialization.registry().and_then(Registry::secret))
+    }
+
+    /// Accepts the loss of what has been removed from partitions that have these bounds.
+    pub fn accept_loss(&mut self, Bounds { starts, ends }: Bounds) {
+        (self.starts, self.loss_accepted_until) = (starts, ends);
+        self.loss_accepted_at_ms = chrono::Utc::now().timestamp_millis();
     }
 
     /// Whether a message can delete a row.

@@ -4,13 +4,16 @@
 //! own partition, as happens with several producers, and one that reaches Kafka long after it was made. Such a message must
 //! not replace a newer one from another partition, or bring back a row that one has deleted.
 //!
+//! A key's value is its last message in the partition where it has had its highest [rank](Latest::rank). That depends only on what
+//! the partitions hold, and not on the order in which they are read.
+//!
 //! > Each key's latest stamp is in memory, or else in a batch that has been admitted.
 //!
 //! Every stamp goes to a [table](super::stamps_table), in the batch that has its message's offset, and memory caches the recent
-//! ones. For each partition, a *watermark* bounds the timestamps of those that aren't cached. A message that is below no other
-//! partition's watermark can't be older than any of them. So a topic whose messages come in order never has one looked up.
+//! ones. A *watermark* bounds the timestamps of those that aren't cached. A message that is above the
+//! watermark can't be older than any of them. So a topic whose messages come in order seldom has one looked up.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::mem::{replace, take};
 
 use arrow::array::BinaryBuilder;
@@ -24,13 +27,23 @@ use super::stamps_table::{Latest, StampsTable};
 use crate::job::Job;
 
 /// About what a key takes in a hash table that is half full, besides its own bytes.
-const BYTES_PER_KEY: usize = 80;
+pub const BYTES_PER_KEY: usize = 80;
 
 /// What decides between two messages of one key.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Stamp {
     pub place: Place,
     pub timestamp_ms: Option<i64>,
+    /// Its place in upstream's log if it is a change event, and else 0.
+    pub lsn: u64,
+    /// See [`Message::gap`](super::message::Message::gap).
+    pub gap: Option<u64>,
+}
+
+impl Stamp {
+    fn as_latest(self, is_whole: bool) -> Option<Latest> {
+        Some(Latest { partition: self.place.0, timestamp_ms: self.timestamp_ms?, lsn: self.lsn, is_whole })
+    }
 }
 
 /// How a message relates to the last one of its key.
@@ -50,8 +63,8 @@ pub struct Stamps {
     young: HashMap<RowKey, Latest>,
     old: HashMap<RowKey, Latest>,
     young_bytes: usize,
-    /// By partition, in milliseconds since 1970.
-    watermarks: BTreeMap<i32, i64>,
+    /// In milliseconds since 1970.
+    watermark: Option<i64>,
     /// Whether the latest commit may lack a stamp that has left the cache.
     is_unsettled: bool,
     /// The keys and the stamps that this batch has to store.
@@ -61,24 +74,21 @@ pub struct Stamps {
 impl Stamps {
     /// For a session that starts from these committed offsets.
     pub fn new(table: StampsTable, offsets: &LastReads) -> Self {
-        let watermarks = offsets.iter().filter_map(|(&it, read)| Some((it, read.max_timestamp_ms?))).collect();
+        let watermark = offsets.values().filter_map(|read| read.max_timestamp_ms).max();
         let (young, old, young_bytes, is_unsettled, noted) = Default::default();
-        Self { table, young, old, young_bytes, watermarks, is_unsettled, noted }
+        Self { table, young, old, young_bytes, watermark, is_unsettled, noted }
     }
 
     /// Forgets all keys, for a batch that truncates the table.
     pub fn clear(&mut self) {
-        (self.young, self.old, self.young_bytes, self.watermarks) = Default::default();
+        (self.young, self.old, self.young_bytes, self.watermark) = Default::default();
     }
 
     /// Caches the stored stamps that may be newer than a batch's messages. All earlier batches must have been admitted.
     pub async fn load(&mut self, job: &Job, mut messages: Vec<(&[u8], Stamp)>) -> Result<()> {
         self.evict();
-        let mut highest = Vec::from_iter(self.watermarks.iter().map(|(&partition, &ms)| (ms, partition)));
-        highest.sort_unstable_by(|a, b| b.cmp(a));
-        messages.retain(|&(key, Stamp { place, timestamp_ms })| {
-            let of_others = highest.iter().find(|&&(_, partition)| partition != place.0);
-            timestamp_ms.zip(of_others).is_some_and(|(own, &(other, _))| own < other) && self.cached(key).is_none()
+        messages.retain(|&(key, Stamp { timestamp_ms, .. })| {
+            timestamp_ms.is_some() && timestamp_ms <= self.watermark && self.cached(key).is_none()
         });
         if messages.is_empty() {
             return Ok(());
@@ -97,7 +107,7 @@ impl Stamps {
     /// How a message of the [loaded](Self::load) batch has arrived. One without a timestamp is never late.
     pub fn arrival(&self, key: &[u8], stamp: Stamp) -> Arrival {
         let is_newer = |latest: &&Latest| {
-            latest.partition != stamp.place.0 && stamp.timestamp_ms.is_some_and(|own| latest.timestamp_ms > own)
+            latest.partition != stamp.place.0 && stamp.as_latest(true).is_some_and(|own| latest.rank() > own.rank())
         };
         match self.cached(key).filter(is_newer) {
             None => Arrival::InOrder,
@@ -108,8 +118,9 @@ impl Stamps {
 
     /// Makes a message the latest of its key.
     pub fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool) {
-        let Stamp { place: (partition, _), timestamp_ms: Some(timestamp_ms) } = stamp else { return };
-        let latest = Latest { partition, timestamp_ms, is_whole };
+        let Some(own) = stamp.as_latest(is_whole) else { return };
+        let higher = self.cached(key).filter(|it| it.partition == own.partition && it.rank() > own.rank());
+        let latest = Latest { is_whole, ..*higher.unwrap_or(&own) };
         self.cache(key, latest);
         self.noted.0.append_value(key);
         self.noted.1.push(latest);
@@ -136,9 +147,7 @@ impl Stamps {
             return;
         }
         (self.young_bytes, self.is_unsettled) = (0, true);
-        for Latest { partition, timestamp_ms, .. } in replace(&mut self.old, take(&mut self.young)).into_values() {
-            let watermark = self.watermarks.entry(partition).or_insert(timestamp_ms);
-            *watermark = timestamp_ms.max(*watermark);
-        }
+        let evicted = replace(&mut self.old, take(&mut self.young));
+        self.watermark = evicted.into_values().map(|latest| latest.timestamp_ms).max().max(self.watermark);
     }
 }

@@ -23,9 +23,18 @@ const CONCURRENT_READS: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Latest {
     pub partition: i32,
+    /// The highest timestamp of the key's messages in that partition, and with it the highest `lsn`.
     pub timestamp_ms: i64,
+    pub lsn: u64,
     /// Whether it was a whole row or a deletion.
     pub is_whole: bool,
+}
+
+impl Latest {
+    /// Of two partitions, the one with the higher rank has the key's value.
+    pub fn rank(&self) -> (i64, u64, i32) {
+        (self.timestamp_ms, self.lsn, self.partition)
+    }
 }
 
 pub struct StampsTable {
@@ -47,6 +56,7 @@ impl StampsTable {
             Arc::new(Int32Array::from_iter_values(stamps.iter().map(|it| it.partition))),
             Arc::new(Int64Array::from_iter_values(stamps.iter().map(|it| it.timestamp_ms))),
             Arc::new(BooleanArray::from_iter(stamps.iter().map(|it| it.is_whole))),
+            Arc::new(Int64Array::from_iter_values(stamps.iter().map(|it| it.lsn as i64))),
         ];
         Ok(Put::new(self.id, batch_of(columns, stamps.len())))
     }
@@ -65,7 +75,7 @@ impl StampsTable {
         let values = batch_of(vec![keys.clone()], keys.len());
         let wanted = row_keys(values.columns(), &[0])?;
         let selection = Selection { pins: vec![Pin { column: 0, values }], ..Selection::default() };
-        let read = Read { relation: self.id, selection, columns: (0..4).collect() };
+        let read = Read { relation: self.id, selection, columns: (0..5).collect() };
         let batches: Vec<RecordBatch> = stream::select_all(snapshot.read_unchecked(read).await?).try_collect().await?;
         let indices: HashMap<_, _> = wanted.iter().zip(first..).collect();
         let mut found = Vec::new();
@@ -74,6 +84,7 @@ impl StampsTable {
                 partition: batch.column(1).as_primitive::<Int32Type>().value(row),
                 timestamp_ms: batch.column(2).as_primitive::<Int64Type>().value(row),
                 is_whole: batch.column(3).as_boolean().value(row),
+                lsn: batch.column(4).as_primitive::<Int64Type>().value(row) as u64,
             };
             let keys = row_keys(batch.columns(), &[0])?;
             found.extend(keys.iter().enumerate().filter_map(|(row, key)| Some((*indices.get(&key)?, latest(row)))));

@@ -43,12 +43,15 @@ fn offsets(text: &str) -> Option<Offsets> {
 
 impl StartAt {
     fn resolve(self, brokers: &Brokers) -> Result<Start> {
+        let now_ms = chrono::Utc::now().timestamp_millis();
         let Bounds { starts, ends } = brokers.bounds()?;
         let start = match self {
             _ if ends.is_empty() => return Err(invalid("the topic does not exist")),
-            Self::Latest => Start { offsets: ends.clone(), time: None },
-            Self::Time(ms) => Start { offsets: brokers.offsets_at(ms, &ends)?, time: Some((ms, ends.clone())) },
-            Self::Offsets(offsets) if offsets.keys().eq(ends.keys()) => Start { offsets, time: None },
+            Self::Latest => Start { offsets: ends.clone(), time: None, latest_at_ms: Some(now_ms) },
+            Self::Time(ms) => {
+                Start { offsets: brokers.offsets_at(ms, &ends)?, time: Some((ms, ends.clone())), latest_at_ms: None }
+            }
+            Self::Offsets(offsets) if offsets.keys().eq(ends.keys()) => Start { offsets, ..Start::default() },
             Self::Offsets(_) => {
                 return Err(invalid(format!("it must list just the partitions 0 to {}", ends.len() - 1)));
             }

@@ -46,8 +46,9 @@ pub fn deleted_unread(producer: &str, gone: Range<u64>) -> Error {
 pub fn compacted_unread(producer: &str, gone: Range<u64>, retention_ms: i64) -> Error {
     let (first, last) = (gone.start, gone.end - 1);
     STOP.error(format!(
-        "{producer} has no messages at the offsets {first} to {last}, and was last read to its end longer ago than its \
-         delete.retention.ms of {retention_ms}, so compaction may have removed deletions. {READ_AGAIN}. {ACCEPT_LOSS}"
+        "{producer} has no messages at the offsets {first} to {last}, and isn't known to have been read to its end \
+         within its delete.retention.ms of {retention_ms}, so compaction may have removed deletions. \
+         {READ_AGAIN}. {ACCEPT_LOSS}"
     ))
 }
 

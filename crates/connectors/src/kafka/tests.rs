@@ -45,15 +45,7 @@ fn an_object_is_taken_apart_exactly_if_it_is_valid() {
 fn a_number_counts_for_the_digits_that_it_stands_for() {
     let mut decoder = decoder("n numeric, l numeric[]", &[]);
     let value = br#"{"n": 1e100000, "l": ["1E+50000", 1e-9000]}"#;
-    decoder.take(Message {
-        partition: 0,
-        offset: 0,
-        digest: 0,
-        timestamp_ms: None,
-        key: None,
-        value: Some(value),
-        mark: Mark::None,
-    });
+    decoder.take(Message { key: None, value: Some(value), ..Message::default() });
     assert!(decoder.bytes() >= 159_000);
 }
 
@@ -70,15 +62,7 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
         for decoder in &mut decoders {
             for (offset, value) in values.iter().enumerate() {
                 let key = (offset % 3 == 1).then(|| &values[offset - 1][..]);
-                decoder.take(Message {
-                    partition: 0,
-                    offset: offset as u64,
-                    digest: 0,
-                    timestamp_ms: None,
-                    key,
-                    value: Some(value),
-                    mark: Mark::None,
-                });
+                decoder.take(Message { offset: offset as u64, key, value: Some(value), ..Message::default() });
             }
             let decoded = decoder.finish().unwrap();
             let rows = [decoded.replay.put.rows.num_rows(), decoded.rejects.len()];
@@ -118,13 +102,11 @@ fn damaged_events_with_schemas_leave_each_dependent_row_behind_a_deletion() {
             let (key, value) =
                 ((offset % 2 == 0).then_some(&br#"{"id":1}"#[..]), (offset % 8 > 0).then_some(&value[..]));
             decoder.take(Message {
-                partition: 0,
                 offset,
-                digest: 0,
-                timestamp_ms: None,
                 key,
                 value,
                 mark: if offset % 3 == 0 { Mark::NewKey } else { Mark::None },
+                ..Message::default()
             });
         }
         let decoded = decoder.finish().unwrap();

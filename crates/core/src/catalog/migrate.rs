@@ -4,8 +4,12 @@
 //! leader stores the result with its first commit.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use super::{Catalog, Definition, Noun, Relation, View, ViewState};
+use arrow::array::Int64Array;
+use arrow::datatypes::DataType;
+
+use super::{Catalog, Column, Constant, Definition, Noun, Relation, View, ViewState};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::{RelationId, semantics};
 
@@ -13,7 +17,7 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults), (28, add_lsn_to_stamps)];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema, and has it go
 /// on storing a value that equals its column's default.
@@ -40,6 +44,14 @@ fn declare_kafka_defaults(table: &mut Relation) {
     if let Some(source) = table.source.as_mut().filter(|source| is_keyed && source.connector == "kafka") {
         let options = [("key_partitioning", "fixed"), ("on_error", "skip")];
         source.options.extend(options.map(|(name, value)| (name.into(), value.into())));
+    }
+}
+
+/// Gives a table of [stamps](Relation::stamps) the column that breaks ties between change events.
+fn add_lsn_to_stamps(table: &mut Relation) {
+    if table.is_stamps() && table.position("is_whole").is_some() && table.position("lsn").is_none() {
+        let zero = Constant::new(Arc::new(Int64Array::from(vec![0])));
+        table.add_column(Column::plain(("lsn", DataType::Int64, "bigint")), zero);
     }
 }
 

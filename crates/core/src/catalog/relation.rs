@@ -33,7 +33,7 @@ pub struct Column {
 
 impl Column {
     /// One with this name, stored type and SQL type, and nothing else.
-    fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
+    pub(super) fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
         Self { name: name.into(), data_type, sql_type: sql_type.into(), not_null: false, default: None }
     }
 
@@ -229,6 +229,7 @@ impl Relation {
             ("partition", DataType::Int32, "integer"),
             ("timestamp_ms", DataType::Int64, "bigint"),
             ("is_whole", DataType::Boolean, "boolean"),
+            ("lsn", DataType::Int64, "bigint"),
         ];
         let kind = Kind::Table { key: vec![0] };
         self.merges_partitions().then(|| Self::new(String::new(), columns.map(Column::plain).into(), kind))

@@ -2,6 +2,7 @@
 //!
 //! Debezium sends null for an omitted array unless its type has a placeholder, and `inet[]` or an array of enums looks just like
 //! `text[]`, as without schemas `smallint[]` looks like `int[]`.
+//! A domain over an array has none either, nor have bits and decimals. All such values count as arrays here, whatever their columns' types.
 //! A change of key is a deletion and an insertion, and without its header looks just like any other two.
 //!
 //! > Once a column has had a large array and no placeholder, a null in it counts as NULL only if it can't be that array.
@@ -47,8 +48,10 @@ pub struct ArrayHistory {
     partitions: BTreeSet<i32>,
     /// Whether the last message was a deletion or a tombstone.
     pub follows_deletion: bool,
-    /// Whether anything has shown that Debezium writes the topic. Until then, all nulls are NULL.
+    /// Whether anything has shown that Debezium writes the topic.
     pub is_from_debezium: bool,
+    /// Whether `large` covers all of the table's rows. It lacks those from before the topic was attached, or from an earlier release.
+    pub has_seen_all_rows: bool,
 }
 
 impl ArrayHistory {
@@ -61,6 +64,7 @@ impl ArrayHistory {
         other.partitions.iter().for_each(|&partition| self.record_partition(partition));
         self.follows_deletion |= other.follows_deletion;
         self.is_from_debezium |= other.is_from_debezium;
+        self.has_seen_all_rows &= other.has_seen_all_rows;
     }
 
     /// Forgets the large arrays of all but these columns, as options have removed the doubt about the others.
@@ -95,7 +99,12 @@ impl ArrayHistory {
         self.omissible().any(|it| it == column)
     }
 
-    /// All such columns.
+    /// Whether the table may have such an array, although none has been seen.
+    pub fn may_have_missed(&self, column: usize) -> bool {
+        !self.has_seen_all_rows && !self.with_placeholder.contains(&column)
+    }
+
+    /// The columns that [may be omitted](Self::may_be_omitted).
     pub fn omissible(&self) -> impl Iterator<Item = usize> {
         self.large.difference(&self.with_placeholder).copied()
     }

@@ -2,7 +2,7 @@
 
 use super::columns::Columns;
 use super::json;
-use super::logical::Logical;
+use super::logical::{Logical, VARIABLE_SCALE};
 use super::record::Reason;
 
 /// A message or its key, without any envelope. A part that is null is `None`.
@@ -60,10 +60,15 @@ impl<'a> Unwrapped<'a> {
 pub struct Field {
     /// For an array, that of its elements.
     pub logical: Logical,
-    /// If it may be NULL and has a default, the JSON text of that.
-    pub default_for_null: Option<String>,
-    /// Whether it is an array of a type for which Debezium has no placeholder.
+    /// Whether it may be NULL.
+    pub is_optional: bool,
+    /// The JSON text of its default.
+    pub default: Option<String>,
+    pub is_array: bool,
+    /// Whether Debezium has no placeholder for an array of its type.
     pub lacks_placeholder: bool,
+    /// Whether that type is a string, a boolean or a number of fixed size.
+    pub is_flat: bool,
 }
 
 impl Field {
@@ -71,6 +76,7 @@ impl Field {
     pub fn new(name: Option<&str>, plain_type: Option<&str>, parameter: impl Fn(&str) -> Option<i32>) -> Self {
         let plain = match plain_type {
             Some("bytes") => Logical::Bytes,
+            Some("float" | "float32") => Logical::Float,
             Some(_) => Logical::Plain,
             None => Logical::Unknown,
         };
@@ -81,7 +87,8 @@ impl Field {
                 kind,
                 None | Some("int32" | "int64" | "string" | "bytes" | "Date" | "Uuid" | "Json")
             ),
-            default_for_null: None,
+            is_flat: plain_type.is_some_and(|it| !matches!(it, "bytes" | "struct" | "other")),
+            ..Self::default()
         }
     }
 }
@@ -100,6 +107,11 @@ pub struct Schema {
 impl Schema {
     pub fn new(name: &str, fields: Vec<Field>, names: Vec<String>) -> Self {
         Self { fields, is_flattened: name.ends_with(".Value") || name.ends_with(".Key"), names }
+    }
+
+    /// What it says of a column, if anything.
+    pub fn field(&self, column: usize) -> Option<&Field> {
+        self.fields.get(column).filter(|field| field.logical != Logical::Unknown)
     }
 }
 
@@ -157,6 +169,15 @@ fn field(schema: &str) -> Result<Field, Reason> {
     let [name, plain_type, parameters] = json::pick(items.unwrap_or(schema), ["name", "type", "parameters"])?;
     let parameter = |name: &str| json::pick(parameters?, [name]).ok()?[0]?.trim_matches('"').parse().ok();
     let [name, plain_type] = [name, plain_type].map(|text| text.map(|text| text.trim_matches('"')));
-    let default_for_null = default.filter(|_| optional == Some("true")).map(String::from);
-    Ok(Field { default_for_null, ..Field::new(name, plain_type, parameter) })
+    let mut has_unscaled_bytes = false;
+    each_field(items.unwrap_or(schema), |name, field| {
+        has_unscaled_bytes |= name == "value" && json::pick(field, ["type", "name"])? == [Some(r#""bytes""#), None];
+        Ok(())
+    })?;
+    Ok(Field {
+        is_optional: optional == Some("true"),
+        default: default.map(String::from),
+        is_array: items.is_some(),
+        ..Field::new(if has_unscaled_bytes { Some(VARIABLE_SCALE) } else { name }, plain_type, parameter)
+    })
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use seamline_sql::Type;
+
 use super::arrays::LatestHalves;
 use super::columns::Columns;
 use super::history::History;
@@ -41,6 +43,8 @@ pub struct Event<'a, R> {
     pub table: Option<u32>,
     /// Whether it is known to be the second half of a change of key.
     pub has_old_key: bool,
+    /// Whether it is a change of key that the table's rows may have been through already.
+    pub may_be_repeated: bool,
 }
 
 /// What a message does to its table.
@@ -112,6 +116,17 @@ impl Events {
         event.op == "c" && (follows || matches!(self.halves.get(&at), Some(Half::Deletion)))
     }
 
+    /// Takes note of an event, which `is_new_key` or may still be one. Returns [`Event::may_be_repeated`].
+    pub fn record_key_change<R: Record>(&mut self, event: &Event<R>, is_new_key: bool) -> bool {
+        let Some(at) = event.position.filter(|at| at.is_exact()) else { return false };
+        let changes = self.history.key_changes();
+        if event.op == "r" {
+            changes.record_all_up_to(Position { lsn: at.lsn - 1, ..at });
+        }
+        let omits_value = || event.after.as_ref().is_some_and(|after| after.first_omitted().is_some());
+        event.op == "c" && (is_new_key || omits_value()) && !changes.record(at)
+    }
+
     pub fn end_batch(&mut self) {
         self.last_deletion = None;
     }
@@ -131,8 +146,15 @@ impl Events {
                 match (event.op, deletion) {
                     ("u", _) => update(before.as_ref(), after, rows)?,
                     ("c", Some(deletion)) if deletion.position == position && deletion.is_last_of(rows) => {
+                        let null_arrays = NullArrays::of(after, |column| deletion.logged.contains(&column));
+                        if event.may_be_repeated && (after.first_omitted().is_some() || !null_arrays.columns.is_empty())
+                        {
+                            // The first time has left the values under the new key.
+                            rows.push(true);
+                            after.copy_key(rows)?;
+                        }
                         upsert(after, rows, |rows| copy_key(None, after, rows))?;
-                        NullArrays::of(after, |column| deletion.logged.contains(&column))
+                        null_arrays
                     }
                     _ => match self.insert(after, event.has_old_key, position, rows)? {
                         Some(reason) => return self.doubt_row(reason),
@@ -291,6 +313,18 @@ impl Events {
     /// them only a field of another name makes that suspect.
     fn check_columns(&mut self, after: &impl Record, position: Option<Position>) -> Result<(), Reason> {
         let columns = &after.columns().all;
+        let is_left_out = |&column: &usize| {
+            position.is_some()
+                && columns[column].ty.element() == Some(Type::Interval)
+                && !columns[column].declared.is_ignored
+        };
+        if let Some(name) = after.with(Presence::Missing).find(is_left_out).map(|column| &columns[column].name) {
+            return Err(format!(
+                "column \"{name}\": Debezium leaves out arrays of intervals. Make it a text[] upstream, and take a new snapshot; \
+                 or, to do without its values, {}",
+                set_option(&format!("ignored_columns = '{name}'"))
+            ));
+        }
         let has_columns = (0..columns.len()).map(|column| after.presence(column) != Presence::Missing);
         let lost = self.history.record_columns(position.unwrap_or_default(), has_columns);
         match lost.into_iter().map(|column| &columns[column]).find(|column| !column.declared.is_ignored) {
@@ -317,7 +351,8 @@ impl Deletion {
 
 /// Whether it has a null that is in doubt, or will be once another partition has brought a large array.
 fn has_null_array(row: &impl Record) -> bool {
-    row.with(Presence::NullOrOmitted).chain(row.with(Presence::Null)).any(|it| row.may_lack_placeholder(it))
+    let nulls = [Presence::NullOrOmitted, Presence::NullUnlessLarge, Presence::Null];
+    nulls.into_iter().flat_map(|null| row.with(null)).any(|it| row.may_lack_placeholder(it))
 }
 
 fn key_of(rows: &Rows, row: usize) -> Vec<Option<&str>> {

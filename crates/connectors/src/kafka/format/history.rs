@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::arrays::ArrayHistory;
+use super::key_changes::KeyChanges;
 use super::position::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub struct History {
     truncated_at: Position,
     /// Digests of the names of the first two upstream tables that events have come from.
     tables: Vec<u32>,
+    /// None before the first event, and in a history that an earlier release has stored.
+    key_changes: Option<KeyChanges>,
     pub(super) arrays: ArrayHistory,
 }
 
@@ -26,7 +29,11 @@ impl History {
     /// All that several histories know.
     pub fn merged<'a>(histories: impl Iterator<Item = &'a Self>) -> Self {
         let mut all = Self::default();
+        all.arrays.has_seen_all_rows = true;
         for history in histories {
+            if history.latest.is_exact() {
+                all.key_changes().merge(history.clone().key_changes());
+            }
             all.record(history.latest);
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);
@@ -41,6 +48,10 @@ impl History {
 
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub(super) fn key_changes(&mut self) -> &mut KeyChanges {
+        self.key_changes.get_or_insert_with(|| KeyChanges::up_to(self.latest))
     }
 
     pub fn record(&mut self, at: Position) {
@@ -58,6 +69,10 @@ impl History {
     /// Whether Debezium routes several tables to the topic, such as shards or the partitions of one table.
     pub fn has_several_tables(&self) -> bool {
         self.tables.len() > 1
+    }
+
+    pub fn is_latest(&self, at: Position) -> bool {
+        at == self.latest
     }
 
     pub fn has_event_after(&self, at: Position) -> bool {

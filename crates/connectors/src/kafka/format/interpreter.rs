@@ -8,9 +8,10 @@ use super::binary::{self, Buffer, Schemas, Serialization};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
+use super::expectation::Expectation;
 use super::history::History;
 use super::json;
-use super::object::{Object, Part, Reader};
+use super::object::{Object, Part, Reader, may_be_large};
 use super::options::{Declarations, Declared};
 use super::placeholder::Placeholder;
 use super::position::Position;
@@ -30,12 +31,23 @@ pub enum Format {
     Debezium,
 }
 
+/// What a message shows besides its [`Effect`].
+#[derive(Default)]
+pub struct Findings {
+    /// Its place in upstream's log, or 0.
+    pub lsn: u64,
+    /// That of its last row.
+    pub expectation: Option<Expectation>,
+}
+
 /// Gives one table's messages their meaning.
 pub struct Interpreter {
     parser: Parser,
     events: Events,
     /// Whether it keeps an [`ArrayHistory`].
     watches_arrays: bool,
+    /// Whether its options let the table lack rows that upstream has.
+    may_lack_rows: bool,
 }
 
 impl Interpreter {
@@ -50,9 +62,12 @@ impl Interpreter {
         let Declarations { columns, placeholder, replaces_nulls, has_full_identity, is_from_debezium, truncated_at } =
             Declarations::of(&target.relation)?;
         history.record_truncation(truncated_at.unwrap_or_default());
-        let watches_arrays = !has_full_identity
-            && !target.key().is_empty()
-            && target.types().into_iter().any(|ty| ty.element().is_some());
+        let watches_arrays =
+            !has_full_identity && !target.key().is_empty() && target.types().into_iter().any(may_be_large);
+        let source = target.relation.source.as_ref();
+        history.arrays.has_seen_all_rows &= watches_arrays && source.is_none_or(|source| source.attached.is_none());
+        let may_lack_rows = target.relation.has_option("history", "partial")
+            || source.is_some_and(|source| source.attached.is_none() && source.option("start_at").is_some());
         let is_in_doubt = |column: &Declared| watches_arrays && !column.has_placeholder && !column.is_ignored;
         history.arrays.retain(|column| columns.get(column).is_some_and(is_in_doubt));
         let reader = Reader {
@@ -60,13 +75,14 @@ impl Interpreter {
             is_debezium: format == Format::Debezium,
             placeholder: (!target.key().is_empty()).then(|| Placeholder::new(placeholder)),
             is_from_debezium: is_from_debezium || format == Format::Debezium,
+            may_be_flattened: format == Format::Upsert,
             replaces_nulls,
             has_full_identity,
         };
         let (schemas, (buffers, envelopes)) = (Schemas::new(serialization, reader.is_debezium), Default::default());
         let parser = Parser { format, reader, schemas, buffers, envelopes };
         let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
-        Ok(Self { parser, events, watches_arrays })
+        Ok(Self { parser, events, watches_arrays, may_lack_rows })
     }
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
@@ -90,7 +106,7 @@ impl Interpreter {
     }
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
-    pub fn interpret(&mut self, rows: &mut Rows, message: &Message) -> Result<Effect, Reason> {
+    pub fn interpret(&mut self, rows: &mut Rows, message: &Message, findings: &mut Findings) -> Result<Effect, Reason> {
         self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
         let parsed = self.parser.parse(message.key, message.value, &self.events.history.arrays)?;
         let is_deletion = parsed.new_row().is_none();
@@ -102,8 +118,23 @@ impl Interpreter {
         }
         let has_old_key = message.mark == Mark::NewKey;
         let is_new_key = has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
-        let effect = match parsed {
-            Parsed::Event(event) => self.events.apply(&Event { has_old_key, ..event }, rows),
+        let is_event = matches!(parsed, Parsed::Event(_));
+        let is_from_debezium = parsed.new_row().is_some_and(|row| row.is_from_debezium);
+        let mut effect = match parsed {
+            Parsed::Event(event) => {
+                let at = event.position.unwrap_or_default();
+                let may_be_repeated = self.events.record_key_change(&event, is_new_key) || message.is_backlog;
+                findings.lsn = at.lsn;
+                if at.is_exact() && !may_be_repeated && !self.events.history.has_event_after(at) {
+                    findings.expectation = match (event.op, &event.before) {
+                        ("d", Some(before)) if !before.has_full_identity() && !self.events.history.is_latest(at) => {
+                            Expectation::of_deletion(before, self.may_lack_rows)
+                        }
+                        _ => is_new_key.then_some(Expectation::NoRow),
+                    };
+                }
+                self.events.apply(&Event { has_old_key, may_be_repeated, ..event }, rows)
+            }
             Parsed::Tombstone(key) => {
                 key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
                 Ok(Effect::Rows(NullArrays::default()))
@@ -122,6 +153,10 @@ impl Interpreter {
                     .map_or(Effect::Rows(null_arrays), Effect::Doubt)
             }),
         };
+        if let Ok(Effect::Rows(nulls)) = &mut effect {
+            nulls.once_large = nulls.columns.iter().copied().find(|&it| self.events.history.arrays.may_be_omitted(it));
+            (nulls.replaces_row, nulls.is_new_key, nulls.is_from_debezium) = (is_event, is_new_key, is_from_debezium);
+        }
         self.events.history.arrays.follows_deletion = self.watches_arrays && is_deletion;
         effect.map_err(|reason| if is_new_key { format!("{IN_KEY_CHANGE}{reason}") } else { reason })
     }
@@ -171,6 +206,7 @@ impl<'a> Parsed<'a> {
                     position,
                     table,
                     has_old_key: false,
+                    may_be_repeated: false,
                 })
             }
             (Format::Plain | Format::Upsert, value) => {

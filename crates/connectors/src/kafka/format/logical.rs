@@ -13,6 +13,8 @@ const DAY_MICROS: i64 = 86_400_000_000;
 const TIME_BYTES: usize = 32;
 /// No `numeric` has more bytes than this, unscaled.
 const MAX_DECIMAL_BYTES: usize = 64 << 10;
+/// The name of [`Logical::VariableScale`].
+pub const VARIABLE_SCALE: &str = "VariableScaleDecimal";
 
 /// What a schema says that a value stands for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -22,9 +24,13 @@ pub enum Logical {
     Unknown,
     /// Just the number, string or other value that it is.
     Plain,
+    /// A float of 32 bits, in the fewest digits that tell it from the others.
+    Float,
     Bytes,
     /// An integer in big-endian two's complement, with this many of its digits after the point.
     Decimal(Option<i32>),
+    /// A structure with such an integer as its `value`, and with its `scale`.
+    VariableScale,
     /// Little-endian bytes, for a string of this many bits.
     Bits(Option<u16>),
     /// Days since 1970.
@@ -46,6 +52,7 @@ impl Logical {
     pub fn named(name: &str, parameter: impl Fn(&str) -> Option<i32>) -> Option<Self> {
         Some(match name.rsplit('.').next()? {
             "Decimal" => Self::Decimal(parameter("scale")),
+            VARIABLE_SCALE => Self::VariableScale,
             "Bits" => Self::Bits(parameter("length").and_then(|length| length.try_into().ok())),
             "Date" => Self::Date,
             "Timestamp" => Self::Timestamp(MILLISECOND_NANOS),
@@ -90,6 +97,15 @@ pub fn bits(bytes: &[u8], length: u16) -> String {
     (0..length.into()).rev().map(|bit| if is_set(bit) { '1' } else { '0' }).collect()
 }
 
+/// A finite float.
+pub fn float(number: f64) -> String {
+    let scientific = format!("{number:e}");
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
+        Some((digits, exponent)) if !(-4..15).contains(&exponent) => format!("{digits}e{exponent:+03}"),
+        _ => number.to_string(),
+    }
+}
+
 /// A UUID, from its 16 bytes.
 pub fn uuid(bytes: &[u8]) -> String {
     [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
@@ -102,12 +118,22 @@ pub fn date(days: i64) -> Option<String> {
 
 /// See [`Logical::Timestamp`].
 pub fn timestamp(ticks: i64, tick_nanos: i64) -> Option<String> {
+    timestamp_in(ticks, tick_nanos, "")
+}
+
+/// The same for one that is known to be in UTC. Its text then means the same in any time zone.
+pub fn instant(ticks: i64, tick_nanos: i64) -> Option<String> {
+    timestamp_in(ticks, tick_nanos, "+00")
+}
+
+fn timestamp_in(ticks: i64, tick_nanos: i64, zone: &str) -> Option<String> {
     // From here on a number is one of Debezium's infinities, which as nanoseconds would pass for a date.
     const INFINITY: u64 = 9_223_372_036_825_200_000;
     let micros = micros(ticks, tick_nanos).filter(|_| ticks.unsigned_abs() < INFINITY)?;
     date_and(micros.div_euclid(DAY_MICROS), |text| {
         text.push(' ');
         write_clock(micros.rem_euclid(DAY_MICROS), text);
+        text.push_str(zone);
     })
 }
 

@@ -10,7 +10,6 @@ use super::columns::{Column, Columns};
 use super::connect::Schema;
 use super::json;
 use super::logical::Logical;
-use super::options::is_array_of_text;
 use super::placeholder::Placeholder;
 use super::record::{Presence, Reason, Record, set_option};
 use super::value::Conversion;
@@ -57,6 +56,8 @@ pub struct Reader {
     pub is_debezium: bool,
     /// Whether the format or an option shows that Debezium writes the topic.
     pub is_from_debezium: bool,
+    /// Whether the format is the one for Debezium's flattened events.
+    pub may_be_flattened: bool,
     /// None in a table without a key, where no row has an earlier value.
     pub placeholder: Option<Placeholder>,
     /// Whether a field's default may stand for NULL.
@@ -82,8 +83,24 @@ impl Reader {
             values.push((self.presence(column, value, schema, arrays), value.unwrap_or_default()));
         }
         is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
-        if !is_from_debezium {
-            values.iter_mut().filter(|it| it.0 == Presence::NullOrOmitted).for_each(|it| it.0 = Presence::Null);
+        for (column, (presence, _)) in values.iter_mut().enumerate() {
+            let is_array = || self.columns.all[column].ty.element().is_some();
+            *presence = match *presence {
+                Presence::NullOrOmitted if !is_from_debezium => {
+                    let may_be_flattened = self.may_be_flattened && schema.fields.is_empty();
+                    let is_in_doubt = may_be_flattened && is_array() && arrays.may_be_omitted(column);
+                    if is_in_doubt { Presence::NullUnlessLarge } else { Presence::Null }
+                }
+                Presence::Null
+                    if is_from_debezium
+                        && arrays.may_have_missed(column)
+                        && (schema.field(column).is_some() || !is_text(self.columns.all[column].ty))
+                        && self.omits_as_null(column, schema).is_none() =>
+                {
+                    Presence::NullUnlessLarge
+                }
+                other => other,
+            };
         }
         Ok(Object { reader: self, schema, text, values, unmatched_bytes, is_from_debezium })
     }
@@ -104,17 +121,21 @@ impl Reader {
     fn omits_as_null(&self, column: usize, schema: &Schema) -> Option<bool> {
         use Type::*;
         let Column { ty, declared, .. } = &self.columns.all[column];
-        let Some(element) = ty.element() else { return Some(false) };
-        let field = schema.fields.get(column);
+        if self.placeholder.is_none() || self.has_full_identity || !may_be_large(*ty) {
+            return Some(false);
+        }
+        let field = schema.field(column);
+        let Some(element) = ty.element() else {
+            let may_lack_placeholder =
+                field.map_or(*ty != Bytea, |it| it.is_array || it.lacks_placeholder && !it.is_flat);
+            return if may_lack_placeholder || *ty == Numeric { None } else { Some(false) };
+        };
         let has_placeholder = matches!(element, Int | BigInt | Text | Varchar(_) | Uuid | Json | Jsonb)
             || field.is_some_and(|it| matches!(it.logical, Logical::Bytes | Logical::Date));
-        let may_omit = self.placeholder.is_some() && !self.has_full_identity;
-        if !may_omit || !has_placeholder || field.is_some_and(|it| it.lacks_placeholder) {
-            return Some(may_omit);
+        if !has_placeholder || field.is_some_and(|it| it.lacks_placeholder) {
+            return Some(true);
         }
-        let has_plain_elements = field.is_none_or(|it| matches!(it.logical, Logical::Plain | Logical::Unknown));
-        let may_be_other_type = is_array_of_text(*ty) && has_plain_elements || field.is_none() && element != Uuid;
-        if may_be_other_type && !declared.has_placeholder { None } else { Some(false) }
+        declared.has_placeholder.then_some(false)
     }
 
     /// A message's key: an object, or the value of the key's only column.
@@ -142,6 +163,12 @@ pub struct Object<'a> {
     pub is_from_debezium: bool,
 }
 
+impl Object<'_> {
+    pub fn has_full_identity(&self) -> bool {
+        self.reader.has_full_identity
+    }
+}
+
 impl Record for Object<'_> {
     fn columns(&self) -> &Columns {
         &self.reader.columns
@@ -153,8 +180,8 @@ impl Record for Object<'_> {
 
     fn text(&self, column: usize) -> Result<Cow<'_, str>, Reason> {
         let (value, field) = (self.values[column].1, self.schema.fields.get(column));
-        let may_be_null =
-            self.reader.replaces_nulls && field.and_then(|it| it.default_for_null.as_deref()) == Some(value);
+        let may_be_null = self.reader.replaces_nulls
+            && field.is_some_and(|it| it.is_optional && it.default.as_deref() == Some(value));
         if may_be_null {
             return Err(format!(
                 "it has its default, which Kafka Connect also sends for NULL. Set \
@@ -173,7 +200,12 @@ impl Record for Object<'_> {
 
     fn has_large_array(&self, column: usize) -> bool {
         let (presence, text) = self.values[column];
-        let may_be_unmatched = presence == Presence::Missing && self.unmatched_bytes > 0;
+        let ty = self.columns().all[column].ty;
+        let is_array = ty.element().is_some();
+        if !is_array && ty != Type::Numeric && self.schema.field(column).is_none() && !text.starts_with('[') {
+            return false;
+        }
+        let may_be_unmatched = is_array && presence == Presence::Missing && self.unmatched_bytes > 0;
         let mut own_bytes = if presence == Presence::Value { upstream_bytes(text) } else { 0 };
         // Most rows are too small for their members to be worth a second look.
         let row_bytes = || self.text.len() + self.text.split(',').count() * 2 * VALUE_HEADER_BYTES;
@@ -194,6 +226,29 @@ impl Record for Object<'_> {
     fn may_lack_placeholder(&self, column: usize) -> bool {
         self.reader.omits_as_null(column, self.schema) != Some(false)
     }
+
+    fn has_schema(&self) -> bool {
+        !self.schema.fields.is_empty()
+    }
+
+    fn may_be_made_up(&self, column: usize) -> bool {
+        let is_zero = |text: Cow<str>| {
+            let rest = text.trim_start_matches("1970-01-01").trim_start_matches("\\x");
+            let is_time = rest.contains(':');
+            rest == "false" || rest.chars().all(|it| it == '0' || !it.is_alphanumeric() || is_time && "TZ".contains(it))
+        };
+        self.schema.field(column).is_some_and(|it| it.default.as_deref() == Some(self.values[column].1))
+            || self.text(column).is_ok_and(is_zero)
+    }
+}
+
+/// Whether a column of this type can have a value that upstream has TOASTed.
+pub fn may_be_large(ty: Type) -> bool {
+    is_text(ty) || matches!(ty, Type::Array(_) | Type::Json | Type::Jsonb | Type::Numeric | Type::Bytea)
+}
+
+fn is_text(ty: Type) -> bool {
+    matches!(ty, Type::Text | Type::Varchar(_))
 }
 
 /// Whether a member is one that Debezium's transforms add to flattened events, or to keys.

@@ -155,7 +155,7 @@ impl<T: Clone> List<T> {
 }
 
 /// Whether a column of this type is also how `inet[]`, an array of enums and the like are declared.
-pub fn is_array_of_text(ty: Type) -> bool {
+fn is_array_of_text(ty: Type) -> bool {
     matches!(ty.element(), Some(Type::Text | Type::Varchar(_)))
 }
 

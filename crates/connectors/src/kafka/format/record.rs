@@ -23,6 +23,8 @@ pub enum Presence {
     Omitted,
     /// Null, for an array of a type that Debezium may have no placeholder for.
     NullOrOmitted,
+    /// Null, which is in doubt only if the row that it replaces has a large array there.
+    NullUnlessLarge,
     Value,
 }
 
@@ -43,6 +45,11 @@ pub trait Record {
 
     /// Whether the column is an array that Debezium may send as null when it has to omit it.
     fn may_lack_placeholder(&self, column: usize) -> bool;
+
+    fn has_schema(&self) -> bool;
+
+    /// Whether a value is what Debezium puts for one that the log lacks: the column's default, or else zero or empty.
+    fn may_be_made_up(&self, column: usize) -> bool;
 
     /// Whether it has a value for each column of the primary key.
     fn has_key(&self) -> bool {

@@ -17,13 +17,21 @@ pub struct NullArrays {
     pub unmatched_bytes: usize,
     /// Whether the update came with its old row, as it does under `REPLICA IDENTITY FULL`.
     pub has_before: bool,
+    /// Whether it is sure to be an update or a change of key, and whether it is the latter.
+    pub replaces_row: bool,
+    pub is_new_key: bool,
+    /// One of the columns that has had a large array in any row.
+    pub once_large: Option<usize>,
+    /// Whether anything shows that Debezium wrote it.
+    pub is_from_debezium: bool,
 }
 
 impl NullArrays {
     /// `was_logged` tells the columns whose old values are in the log. Debezium would have repeated those.
     pub fn of(record: &impl Record, was_logged: impl Fn(usize) -> bool) -> Self {
-        let columns = record.with(Presence::NullOrOmitted).filter(|&column| !was_logged(column)).collect();
-        Self { columns, unmatched_bytes: record.unmatched_bytes(), has_before: false }
+        let nulls = record.with(Presence::NullOrOmitted).chain(record.with(Presence::NullUnlessLarge));
+        let columns = nulls.filter(|&column| !was_logged(column)).collect();
+        Self { columns, unmatched_bytes: record.unmatched_bytes(), ..Self::default() }
     }
 }
 
@@ -68,6 +76,15 @@ pub fn omission(column: &str) -> Reason {
 pub fn null_array(column: &str) -> Reason {
     let declare = set_option("replica_identity = 'full'");
     format!("{NULL_ARRAY}, so column \"{column}\" may not be NULL. {SEND_WHOLE}. Then {declare}. {DECLARE_TYPE}")
+}
+
+/// The same, while nothing shows who writes the topic.
+pub fn undeclared_null_array(column: &str) -> Reason {
+    let declare = set_option("replica_identity = 'full'");
+    format!(
+        "{NULL_ARRAY}, and column \"{column}\" had one. If Debezium doesn't write this topic, {declare} declares that null is \
+         always NULL. If it does: {SEND_WHOLE}, and then declare the same"
+    )
 }
 
 /// Why a deletion puts a row in doubt that has been written, and whose key is unknown.

@@ -25,15 +25,17 @@ pub struct Conversion<'a> {
 impl Conversion<'_> {
     /// `ty` is the type of the column, or of its elements.
     pub fn text<'a>(&self, ty: Type, value: &'a str) -> Result<Cow<'a, str>, Reason> {
-        let is_plain = matches!(self.logical, Logical::Unknown | Logical::Plain);
+        let is_plain = matches!(self.logical, Logical::Unknown | Logical::Plain | Logical::Float);
         match (value.as_bytes().first(), ty) {
             (_, Type::Json | Type::Jsonb) if is_plain && !self.is_debezium => Ok(value.into()),
+            (_, Type::Json | Type::Jsonb) if self.logical == Logical::Bytes => Ok(value.into()),
             (Some(b'['), Type::Array(element)) => self.array(element.ty(), value).map(Cow::from),
             (Some(b'"'), _) => self.string(ty, json::string(value)?),
             (Some(b'-' | b'0'..=b'9'), _) if !is_number(ty) => self.number(ty, value),
-            (Some(b'{'), _) if is_number(ty) => variable_scale_decimal(value).map(Cow::from),
+            (Some(b'-' | b'0'..=b'9'), _) if self.logical != Logical::Unknown => Ok(self.typed_number(ty, value)),
+            (Some(b'{'), _) if is_number(ty) => self.variable_scale_decimal(value).map(Cow::from),
             (Some(b'{'), Type::Text | Type::Varchar(_)) if self.logical == Logical::Point => {
-                let [x, y] = json::pick(value, ["x", "y"])?.map(|it| it.map(|it| it.trim_end_matches(".0")));
+                let [x, y] = json::pick(value, ["x", "y"])?.map(|it| it?.parse().ok().map(logical::float));
                 Ok(x.zip(y).map_or(value.into(), |(x, y)| format!("({x},{y})").into()))
             }
             _ => Ok(value.into()),
@@ -50,6 +52,40 @@ impl Conversion<'_> {
             Ok(())
         })?;
         Ok(format!("{{{}}}", items.join(",")))
+    }
+
+    /// A number whose type a schema gives. Its value counts, and not how it was printed.
+    fn typed_number<'a>(&self, ty: Type, value: &'a str) -> Cow<'a, str> {
+        let is_integer = matches!(ty, Type::SmallInt | Type::Int | Type::BigInt);
+        let float = match self.logical {
+            Logical::Float => value.parse::<f32>().ok().map(f64::from),
+            _ if is_integer && value.contains(['e', 'E']) => value.parse().ok(),
+            _ => None,
+        };
+        match (float, value.split_once('.')) {
+            (Some(float), _) if ty == Type::Double => logical::float(float).into(),
+            (Some(float), _) if float.fract() == 0.0 => format!("{float:.0}").into(),
+            (None, Some((whole, fraction))) if is_integer && fraction.bytes().all(|it| it == b'0') => whole.into(),
+            _ => value.into(),
+        }
+    }
+
+    /// Debezium's form of a `numeric` that has no declared scale. Others have the same two members, with digits in place of base 64.
+    fn variable_scale_decimal(&self, object: &str) -> Result<String, Reason> {
+        let [scale, unscaled] = json::pick(object, ["scale", "value"])?;
+        let parts = scale.and_then(|it| it.parse().ok()).zip(unscaled);
+        let parts = parts.filter(|_| matches!(self.logical, Logical::VariableScale | Logical::Unknown));
+        let (scale, unscaled) = parts.ok_or("an object is no number: declare the column as jsonb")?;
+        let is_known = self.logical == Logical::VariableScale
+            || self.is_debezium
+            || matches!(self.column.declared.decimal_mode, Some(DecimalMode::Unscaled(_)));
+        match json::string(unscaled)? {
+            digits if !is_known && digits.bytes().all(|it| it.is_ascii_digit()) => Err(format!(
+                "its value may be digits or base 64: {} if Debezium wrote it, or declare the column as jsonb",
+                set_option("decimal_mode = 'precise'")
+            )),
+            unscaled => decimal(&unscaled, scale),
+        }
     }
 
     /// A number, for a type that isn't one.
@@ -122,7 +158,7 @@ impl Conversion<'_> {
     fn number_in_string<'a>(&self, ty: Type, text: Cow<'a, str>) -> Result<Cow<'a, str>, Reason> {
         let is_bytes = matches!(self.logical, Logical::Bytes | Logical::Decimal(_));
         let mode = match self.column.declared.decimal_mode {
-            _ if self.logical == Logical::Plain => DecimalMode::Digits,
+            _ if matches!(self.logical, Logical::Plain | Logical::Float) => DecimalMode::Digits,
             // These are how JSON has a float that is not finite.
             _ if matches!(ty, Type::Real | Type::Double) && matches!(&*text, "NaN" | "Infinity" | "-Infinity") => {
                 DecimalMode::Digits
@@ -165,11 +201,4 @@ fn not_base64(error: base64::DecodeError) -> Reason {
 
 fn decimal(unscaled: &str, scale: i32) -> Result<String, Reason> {
     logical::decimal(&base64(unscaled)?, scale).ok_or_else(|| "the decimal is empty, or out of range".into())
-}
-
-/// Debezium's form of a `numeric` that has no declared scale. No other object is a number, so this needs no schema.
-fn variable_scale_decimal(object: &str) -> Result<String, Reason> {
-    let [scale, unscaled] = json::pick(object, ["scale", "value"])?;
-    let (scale, unscaled) = scale.and_then(|it| it.parse().ok()).zip(unscaled).ok_or("an object is no number")?;
-    decimal(&json::string(unscaled)?, scale)
 }

@@ -107,6 +107,7 @@ impl Topic {
         let mut poll_all = || loop {
             check_wanted(&self.stopped)?;
             match client.poll(POLL_TIMEOUT) {
+                Some(Ok(message)) if crate::kafka::native::is_marker(&message) => heard_at = Instant::now(),
                 Some(Ok(message)) => {
                     reached.take(&message, &mut visit)?;
                     heard_at = Instant::now();

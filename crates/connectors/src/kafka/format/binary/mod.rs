@@ -43,7 +43,8 @@ impl Serialization {
 
 /// A writer's schema, prepared for one table.
 enum Codec {
-    Avro(avro::Schema, Arc<Schema>),
+    /// With the description of each type that a message has had.
+    Avro(avro::Schema, BTreeMap<usize, Arc<Schema>>),
     Protobuf(protobuf::Codec),
 }
 
@@ -88,8 +89,14 @@ impl Schemas {
         };
         let (id, Buffer { transcript, schema }) = (u32::from_be_bytes(id), buffer);
         transcript.begin(value.len());
-        let described = match self.codec(id, columns).map_err(|reason| format!("schema {id}: {reason}"))? {
-            Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|()| described.clone()),
+        let has_events = self.has_events;
+        let described = match self.codec(id).map_err(|reason| format!("schema {id}: {reason}"))? {
+            Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|root| {
+                described
+                    .entry(root)
+                    .or_insert_with(|| avro::describe(schema, root, has_events, columns).into())
+                    .clone()
+            }),
             Codec::Protobuf(codec) => codec.transcribe(value, columns, transcript),
         };
         *schema = described.map_err(|reason| format!("it doesn't fit schema {id}: {reason}"))?;
@@ -106,12 +113,12 @@ impl Schemas {
         self.cache.retain(|_, codec| codec.is_ok());
     }
 
-    fn codec(&mut self, id: u32, columns: &Columns) -> Result<&mut Codec, Reason> {
+    fn codec(&mut self, id: u32) -> Result<&mut Codec, Reason> {
         if !self.cache.contains_key(&id) && self.outage.is_none() {
             if self.cached_bytes > MAX_SCHEMA_BYTES {
                 (self.cache, self.cached_bytes) = Default::default();
             }
-            match self.fetch(id, columns) {
+            match self.fetch(id) {
                 Ok(codec) => drop(self.cache.insert(id, codec)),
                 Err(error) => self.outage = Some(error),
             }
@@ -119,7 +126,7 @@ impl Schemas {
         self.cache.get_mut(&id).ok_or("the registry is down")?.as_mut().map_err(|reason| reason.clone())
     }
 
-    fn fetch(&mut self, id: u32, columns: &Columns) -> Result<Result<Codec, Reason>> {
+    fn fetch(&mut self, id: u32) -> Result<Result<Codec, Reason>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| OUTAGE.error(format!("the schema registry can't be asked: {error}")))?;
         let mut texts = |registry: &Registry, kind| {
@@ -131,8 +138,7 @@ impl Schemas {
             Serialization::Json => unreachable!("JSON has no registry"),
             Serialization::Avro(registry) => texts(registry, "AVRO")?.and_then(|texts| {
                 let schema = avro::Schema::parse(texts.iter().map(String::as_str))?;
-                let described = Arc::new(avro::describe(&schema, self.has_events, columns));
-                Ok(Codec::Avro(schema, described))
+                Ok(Codec::Avro(schema, BTreeMap::new()))
             }),
             Serialization::Protobuf(registry) => {
                 texts(registry, "PROTOBUF")?.and_then(|texts| protobuf::Codec::new(&texts).map(Codec::Protobuf))

@@ -7,23 +7,24 @@ use super::value::{write_bytes, write_integer};
 use crate::kafka::format::binary::transcript::Transcript;
 use crate::kafka::format::columns::{Column, Columns};
 use crate::kafka::format::connect;
+use crate::kafka::format::logical::VARIABLE_SCALE;
 
-/// Describes a row or a key; or, if it `is_event`, the rows of a change event.
-pub fn describe(schema: &Schema, is_event: bool, columns: &Columns) -> connect::Schema {
+/// Describes a row or a key of the type `id`; or, if it `is_event`, the rows of a change event.
+pub fn describe(schema: &Schema, id: Id, is_event: bool, columns: &Columns) -> connect::Schema {
     let fields_of = |id| if let Form::Record(fields) = &schema.without_null(id).form { &fields[..] } else { &[] };
-    let (root, mut matcher) = (fields_of(schema.root), columns.matcher());
+    let (root, mut matcher) = (fields_of(id), columns.matcher());
     // The key of an event is no event.
     let rows = root.iter().filter(|field| is_event && matches!(&*field.name, "before" | "after")).take(2);
     let in_rows = Vec::from_iter(rows.flat_map(|row| fields_of(row.ty)));
     let names = if is_event { root.iter().map(|field| field.name.clone()).collect() } else { names(root, columns) };
     match (root, &columns.key[..]) {
         _ if !in_rows.is_empty() => in_rows.iter().for_each(|field| _ = matcher.offer(&field.name, field.ty)),
-        ([], &[column]) => matcher.values[column] = Some(schema.root),
+        ([], &[column]) => matcher.values[column] = Some(id),
         _ => names.iter().zip(root).for_each(|(name, field)| _ = matcher.offer(name, field.ty)),
     }
     let fields = matcher.values.into_iter().zip(&columns.all);
     let fields = fields.map(|(id, column)| id.map(|id| field(schema, id, column)).unwrap_or_default());
-    connect::Schema::new(schema.name().unwrap_or_default(), fields.collect(), names)
+    connect::Schema::new(schema.name(id).unwrap_or_default(), fields.collect(), names)
 }
 
 /// The name by which each field is matched. One that has been renamed goes by its alias, if that is a column which no other field has.
@@ -45,18 +46,30 @@ fn field(schema: &Schema, id: Id, column: &Column) -> connect::Field {
         (Form::String | Form::Enum(_), _) | (_, Some(LogicalType::Date | LogicalType::Uuid)) => "string",
         (Form::Bytes | Form::Fixed(_), None) => "bytes",
         (Form::Integer, None) => notes["type"].as_str().unwrap_or("int64"),
+        (Form::Float, _) => "float",
+        (Form::Integer | Form::Double | Form::Boolean | Form::Map(_), _) => "flat",
         _ => "other",
     };
     // A value of one of Avro's own logical types has become its text already.
     let name = notes["name"].as_str().filter(|_| logical.is_none());
     let name = name.or((matches!(form, Form::String) && column.has_documents()).then_some("Json"));
+    let is_unscaled = |field: &Field| {
+        let node = schema.without_null(field.ty);
+        field.name == "value" && matches!(node, Node { form: Form::Bytes | Form::Fixed(_), logical: None, .. })
+    };
+    let name = if matches!(form, Form::Record(fields) if fields.iter().any(is_unscaled)) {
+        Some(VARIABLE_SCALE)
+    } else {
+        name
+    };
     let parameter = |name: &str| notes["parameters"][name].as_str()?.parse().ok();
     let is_optional = matches!(schema.nodes[id].form, Form::Union { .. });
-    let default_for_null = node.notes.get("default").filter(|_| is_optional).and_then(|default| {
+    let is_array = matches!(node.form, Form::Array(_));
+    let default = node.notes.get("default").and_then(|default| {
         let mut out = Transcript::default();
         write_default(schema, node, default, &mut out).map(|()| out.json().to_owned())
     });
-    connect::Field { default_for_null, ..connect::Field::new(name, Some(plain_type), parameter) }
+    connect::Field { is_optional, default, is_array, ..connect::Field::new(name, Some(plain_type), parameter) }
 }
 
 /// Writes the JSON of a value that equals a `default`.

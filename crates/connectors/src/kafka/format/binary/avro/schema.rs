@@ -62,10 +62,14 @@ pub struct Field {
 /// Times have the nanoseconds of their ticks.
 #[derive(Clone, Copy)]
 pub enum LogicalType {
-    Decimal { scale: u16 },
+    Decimal {
+        scale: u16,
+    },
     Date,
     Time(i64),
+    /// In UTC.
     Timestamp(i64),
+    LocalTimestamp(i64),
     Uuid,
     Duration,
 }
@@ -81,9 +85,9 @@ impl Schema {
         Ok(schema)
     }
 
-    /// The full name of the root, if it has one.
-    pub fn name(&self) -> Option<&str> {
-        self.named.iter().find(|(_, id)| **id == self.root).map(|(name, _)| name.trim_start_matches('.'))
+    /// The full name of a type, if it has one.
+    pub fn name(&self, of: Id) -> Option<&str> {
+        self.named.iter().find(|(_, id)| **id == of).map(|(name, _)| name.trim_start_matches('.'))
     }
 
     /// A type; or if that is only another one or null, that other.
@@ -152,15 +156,16 @@ fn full_name(name: &str, namespace: &str) -> Result<String, Reason> {
 
 /// A logical type that is unknown, or doesn't fit its type, is ignored, as Avro demands.
 fn logical_type(json: &Value, form: &Form) -> Option<LogicalType> {
-    let name = json["logicalType"].as_str()?.trim_start_matches("local-");
+    let name = json["logicalType"].as_str()?;
     let tick = |unit| [("millis", 1_000_000), ("micros", 1000), ("nanos", 1)].into_iter().find(|it| it.0 == unit);
-    Some(match (name.split_once('-').unwrap_or((name, "")), form) {
+    Some(match (name.rsplit_once('-').unwrap_or((name, "")), form) {
         (("decimal", ""), Form::Bytes | Form::Fixed(_)) => {
             LogicalType::Decimal { scale: json.get("scale").map_or(Some(0), Value::as_u64)?.try_into().ok()? }
         }
         (("date", ""), Form::Integer) => LogicalType::Date,
         (("time", unit), Form::Integer) => LogicalType::Time(tick(unit)?.1),
         (("timestamp", unit), Form::Integer) => LogicalType::Timestamp(tick(unit)?.1),
+        (("local-timestamp", unit), Form::Integer) => LogicalType::LocalTimestamp(tick(unit)?.1),
         (("uuid", ""), Form::Fixed(16)) => LogicalType::Uuid,
         (("duration", ""), Form::Fixed(12)) => LogicalType::Duration,
         _ => return None,

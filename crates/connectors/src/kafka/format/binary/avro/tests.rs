@@ -45,7 +45,9 @@ fn any_value_under_any_schema_gives_json_or_a_reason() {
     let target = table("n numeric(9, 2) PRIMARY KEY, l int[], after jsonb");
     let columns = Columns::new(&target, Declarations::of(&target.relation).unwrap().columns);
     for schema in mutants(&[SCHEMA.into()]).filter_map(|text| Schema::parse([str::from_utf8(&text).ok()?]).ok()) {
-        assert!([false, true].iter().all(|&is_event| describe(&schema, is_event, &columns).fields.len() == 3));
+        assert!(
+            [false, true].iter().all(|&is_event| describe(&schema, schema.root, is_event, &columns).fields.len() == 3)
+        );
         drop(json(&schema, VALUE));
     }
 }

@@ -5,11 +5,15 @@ use crate::kafka::format::binary::transcript::Transcript;
 use crate::kafka::format::logical;
 use crate::kafka::format::record::Reason;
 
-/// Writes the JSON of a whole `value`.
-pub fn transcribe(schema: &Schema, value: &[u8], out: &mut Transcript) -> Result<(), Reason> {
+/// Writes the JSON of a whole `value`. Returns its type, which is a branch of the schema if that is a union.
+pub fn transcribe(schema: &Schema, value: &[u8], out: &mut Transcript) -> Result<Id, Reason> {
     let mut reader = Reader { schema, rest: value, out };
-    reader.value(schema.root, 0, false)?;
-    if reader.rest.is_empty() { Ok(()) } else { Err("it has bytes after its end".into()) }
+    let root = match &schema.nodes[schema.root].form {
+        Form::Union { branches, .. } => *reader.choice(branches)?,
+        _ => schema.root,
+    };
+    reader.value(root, 0, false)?;
+    if reader.rest.is_empty() { Ok(root) } else { Err("it has bytes after its end".into()) }
 }
 
 struct Reader<'a> {
@@ -125,7 +129,8 @@ pub fn write_integer(number: i64, logical: Option<LogicalType>, out: &mut Transc
     match logical {
         Some(LogicalType::Date) => out.time(logical::date(number), number),
         Some(LogicalType::Time(tick)) => out.time(logical::time(number, tick), number),
-        Some(LogicalType::Timestamp(tick)) => out.time(logical::timestamp(number, tick), number),
+        Some(LogicalType::Timestamp(tick)) => out.time(logical::instant(number, tick), number),
+        Some(LogicalType::LocalTimestamp(tick)) => out.time(logical::timestamp(number, tick), number),
         _ => out.integer(number),
     }
 }

@@ -2,9 +2,10 @@
 
 use prost_types::field_descriptor_proto::Type;
 
-use super::schema::{Id, Kind, Meaning, Schema};
+use super::schema::{Field, Id, Kind, Meaning, Schema};
 use crate::kafka::format::columns::{Column, Columns};
 use crate::kafka::format::connect;
+use crate::kafka::format::logical::VARIABLE_SCALE;
 
 /// Describes a row or a key.
 pub fn describe(schema: &Schema, id: Id, columns: &Columns) -> connect::Schema {
@@ -19,12 +20,15 @@ pub fn describe(schema: &Schema, id: Id, columns: &Columns) -> connect::Schema {
 }
 
 fn field(schema: &Schema, kind: Kind, column: &Column) -> connect::Field {
+    let is_unscaled = |field: &Field| field.name == "value" && matches!(field.kind, Kind::Scalar(Type::Bytes));
     let (name, plain_type) = match kind {
         Kind::Message(id) if schema.messages[id].meaning == Meaning::Wrapper => {
             return field(schema, schema.messages[id].fields[0].kind, column);
         }
+        Kind::Message(id) if schema.messages[id].fields.iter().any(is_unscaled) => (Some(VARIABLE_SCALE), "other"),
+        Kind::Scalar(Type::Float) => (None, "float"),
         Kind::Scalar(Type::String) => (column.has_documents().then_some("Json"), "string"),
-        Kind::Scalar(Type::Bytes) | Kind::Unknown if !column.has_documents() => (None, "bytes"),
+        Kind::Scalar(Type::Bytes) | Kind::Unknown => (None, "bytes"),
         _ => (None, "other"),
     };
     connect::Field::new(name, Some(plain_type), |_| None)

@@ -127,7 +127,7 @@ impl Schema {
         self.declare(&scope, message_type, enum_type, file, declared)
     }
 
-    /// Of two types with one name, the first counts.
+    /// Of two types with one name, the first counts, unless that is an enum without values.
     fn declare<'a>(
         &mut self,
         scope: &str,
@@ -143,7 +143,10 @@ impl Schema {
             let name = format!("{scope}.{}", it.name());
             let symbol = |symbol| if name == ".google.protobuf.NullValue" { "null".into() } else { quoted(symbol) };
             self.enums.push(it.value.iter().rev().map(|value| (value.number(), symbol(value.name()))).collect());
-            self.named.entry(name).or_insert(Kind::Enum(self.enums.len() - 1));
+            let known = self.named.entry(name).or_insert(Kind::Enum(self.enums.len() - 1));
+            if matches!(*known, Kind::Enum(first) if self.enums[first].is_empty()) {
+                *known = Kind::Enum(self.enums.len() - 1);
+            }
         }
         let mut ids = Vec::new();
         for message in messages {

@@ -233,7 +233,7 @@ fn time(meaning: Meaning, numbers: [i64; 4]) -> Option<String> {
     };
     match (meaning, numbers) {
         (Meaning::Timestamp, [seconds, nanos, ..]) => {
-            logical::timestamp(micros(seconds, nanos)?, logical::MICROSECOND_NANOS)
+            logical::instant(micros(seconds, nanos)?, logical::MICROSECOND_NANOS)
         }
         (Meaning::Duration, [seconds, nanos, ..]) => logical::time(micros(seconds, nanos)?, logical::MICROSECOND_NANOS),
         (Meaning::TimeOfDay, [hours @ 0..=24, minutes @ 0..60, seconds @ 0..=60, nanos]) => {
