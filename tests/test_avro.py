@@ -166,6 +166,49 @@ def test_upserts_take_their_keys_in_avro_or_as_text(cluster, registry, follow):
     assert rows(cluster) == [(3, -3), (4, -4), (5, -5)]
 
 
+def test_values_are_converted_by_their_own_types(cluster, registry, follow):
+    instant, local = logical("long", "timestamp-millis"), logical("long", "local-timestamp-millis")
+    at, text = NOON.replace(tzinfo=UTC), "2026-05-01 12:00:00.005"
+    cases = [
+        (
+            "jsonb",
+            record("Stop", at=instant, local=local),
+            {"at": at, "local": NOON},
+            {"at": text + "+00", "local": text},
+        ),
+        ("text", instant, at, text + "+00"),
+        ("timestamp", instant, at, NOON),
+        ("date", instant, at, NOON.date()),
+        ("jsonb", "bytes", b"\xd7\x6d\xf8", "1234"),
+        ("int", "double", 5.0, 5),
+        ("bigint", "double", 2.0**60, 2**60),
+        ("int", CENTS, Decimal("5.00"), 5),
+        ("bigint", "float", 2.0**31, 2**31),
+        ("numeric", "float", 2.0**30, 2**30),
+        ("float8", "float", 2.0**31, 2**31),
+        ("numeric", record("Scaled", value="bytes", scale="int"), {"value": b"\x07\xcf", "scale": 2}, Decimal("19.99")),
+    ]
+    columns, types, values, stored = ({f"c{n}": it for n, it in enumerate(part)} for part in zip(*cases, strict=True))
+    follow(", ".join(map(" ".join, columns.items())), [framed(registry, record(**types), values)])
+    assert cluster.sql("SELECT * FROM t") == [tuple(stored.values())]
+
+
+def test_what_only_looks_like_a_number_of_the_columns_type_is_rejected(cluster, registry, follow):
+    money = record(n=record("Money", value="string", scale="int"))
+    messages = [(money, {"n": {"value": "1999", "scale": 2}}), (record(i="double"), {"i": 5.5})]
+    follow("n numeric, i int", [framed(registry, *message) for message in messages])
+    assert len(reasons(cluster)) == 2
+
+
+def test_the_records_in_a_union_are_read_as_any_other(cluster, registry, follow):
+    renamed = record("Renamed", id="int", amount="int", data="bytes")
+    renamed["fields"][1]["aliases"] = ["total"]
+    unions = [["null", renamed], [record("Other", x="int"), renamed]]
+    messages = [framed(registry, it, {"id": id, "amount": 20, "data": b"a"}) for id, it in enumerate(unions)]
+    follow("id int, total int, data bytea", messages)
+    assert rows(cluster) == [(0, 20, b"a"), (1, 20, b"a")]
+
+
 def test_a_bad_message_is_rejected_and_holds_up_no_other(cluster, registry, follow):
     schema = record(id="long", note="string")
     good = framed(registry, schema, {"id": 1, "note": "ab"})
@@ -177,13 +220,13 @@ def test_a_bad_message_is_rejected_and_holds_up_no_other(cluster, registry, foll
         good[:-1]: 'field "note": it ends too early',
         good + b"x": "after its end",
     }
-    follow("id int", [*bad, good])
+    follow("id int", [*bad, good], on_error="skip")
     assert [it for it, words in zip(reasons(cluster), bad.values(), strict=True) if words not in it] == []
     assert rows(cluster) == [(1,)]
 
 
 def test_a_schema_that_comes_late_is_found_and_its_rejects_can_be_decoded_again(cluster, mock, registry, follow):
-    follow("id int", [framed(registry, record(id="int"), {"id": 1}, id=1)])
+    follow("id int", [framed(registry, record(id="int"), {"id": 1}, id=1)], on_error="skip")
     mock.send("t", [framed(registry, record(id="int"), {"id": 2})])
     await_offsets(cluster, {"t/0": 1})
     assert (rows(cluster), len(reasons(cluster))) == ([(2,)], 1)

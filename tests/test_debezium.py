@@ -56,7 +56,7 @@ AS_TEXT = {
     "inet": "'10.0.0.0/8'",
     "mood": "'calm'",
     "bit(10)": "'0100000110'",
-    "point": "'(1,-2.5)'",
+    "point": "'(1e15,-0.0005)'",
     "int4range": "'[1,3)'",
 }
 
@@ -276,6 +276,71 @@ def test_a_large_value_whose_key_moves_to_another_partition_is_not_lost(upstream
     await_messages(4 * 40 + len(rejected))
     cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
     await_equal(cluster, upstream)
+
+
+def in_avro(stack, is_avro):
+    """Debezium's settings, and the table's options."""
+    url = stack.enter_context(Registry()).url
+    options = {"format": "debezium-avro", "schema_registry": url}
+    return ({"converter.schema.registry.url": url}, options) if is_avro else ({}, {})
+
+
+def rejects_after(cluster, upstream, *statements):
+    """The reasons of the rejects, once a table that skips them has been through these statements."""
+    last = 1000 + upstream.sql("SELECT count(*) FROM t WHERE id >= 1000")[0][0]
+    upstream.sql(*statements, f"INSERT INTO t (id, n) VALUES ({last}, {last})")
+    until(lambda: cluster.sql(f"SELECT 1 FROM t WHERE id = {last}"), "the last row has arrived")
+    return [reason for (reason,) in cluster.sql("SELECT reason FROM t_rejected ORDER BY source_offset")]
+
+
+@pytest.mark.parametrize("is_avro", [False, True], ids=["json", "avro"])
+def test_a_null_is_doubted_by_its_type_upstream(stack, upstream, start, cluster, is_avro):
+    digits = "(SELECT string_agg((random() > 0.5)::int::text, '') FROM generate_series(1, 20000))"
+    samples = [
+        ("float8[]", "jsonb", large_array("random()")),
+        ("float8[]", "text", large_array("random()")),
+        ("numbers", "int[]", large_array("(random() * 1e9)::int")),
+        ("ids", "uuid[]", large_array("gen_random_uuid()")),
+        ("bit(20000)", "text", f"{digits}::bit(20000)"),
+        (
+            "numeric",
+            "numeric",
+            "(SELECT string_agg((random() * 1e9)::int::text, '') FROM generate_series(1, 3000))::numeric",
+        ),
+    ]
+    theirs, ours = (", ".join(f"c{at} {it[side]}" for at, it in enumerate(samples)) for side in (0, 1))
+    upstream.sql("CREATE DOMAIN numbers AS int[]", "CREATE DOMAIN ids AS uuid[]")
+    upstream.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, {theirs})")
+    settings, options = in_avro(stack, is_avro)
+    start(f"id int PRIMARY KEY, n int, {ours}", settings, on_error="skip", **options)
+    insertions = [f"INSERT INTO t (id, c{at}) VALUES ({at}, {it[2]})" for at, it in enumerate(samples)]
+    reasons = rejects_after(cluster, upstream, *insertions, "UPDATE t SET n = 1")
+    assert [re.search(r'"c(.)" may not be NULL', reason)[1] for reason in reasons] == list("012345")
+
+
+def test_a_deletion_whose_key_is_made_up_or_shared_leaves_a_reject(upstream, start, cluster):
+    """The same changes leave none under the default identity or the full one, and with an ordinary key."""
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL UNIQUE, m int NOT NULL DEFAULT 7)")
+    start("id int PRIMARY KEY, n int, m int", on_error="skip")
+    changes = ["INSERT INTO t VALUES (0, 10, 1), (1, 11, 1)", "DELETE FROM t WHERE id = 1"]
+    for identity in "DEFAULT", "FULL":
+        rest = ["UPDATE t SET id = 1 WHERE id = 0", "DELETE FROM t WHERE id = 1"]
+        assert rejects_after(cluster, upstream, f"ALTER TABLE t REPLICA IDENTITY {identity}", *changes, *rest) == []
+    [reason] = rejects_after(cluster, upstream, "ALTER TABLE t REPLICA IDENTITY USING INDEX t_n_key", *changes)
+    assert "USING INDEX" in reason
+    upstream.sql("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id) DEFERRABLE, REPLICA IDENTITY FULL")
+    shift = ["INSERT INTO t VALUES (5, 5), (6, 6)", "UPDATE t SET id = id + 1 WHERE n IN (5, 6)"]
+    [_, reason] = rejects_after(cluster, upstream, *shift)
+    assert "DEFERRABLE" in reason
+
+
+def test_an_array_of_intervals_which_debezium_leaves_out_is_not_null(upstream, start, cluster):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, a interval[])", "INSERT INTO t VALUES (1, '{01:00:00}')")
+    start("id int PRIMARY KEY, a interval[]")
+    await_error(cluster, "")
+    assert "ignored_columns" in cluster.value("SELECT reason FROM t_rejected")
+    cluster.sql("ALTER TABLE t SET (ignored_columns = 'a')")
+    await_equal(cluster, upstream, "id")
 
 
 def test_a_null_that_arrives_as_its_default_names_the_setting(upstream, tansu, cluster, tmp_path):

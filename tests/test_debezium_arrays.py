@@ -66,6 +66,27 @@ def test_a_large_array_of_strings_turns_null_only_if_it_is_declared_to_be_text(f
     assert table.rows() == [(1, None)]
 
 
+@pytest.mark.parametrize("type", ["jsonb", "text"])
+@pytest.mark.parametrize("format", ["debezium-json", "upsert-json"])
+def test_without_schemas_a_large_array_is_doubted_in_any_column_but_a_large_string_is_not(follow, format, type):
+    table = follow(format, type=type, replica_identity="default")
+    update = BARE.update if format == "debezium-json" else lambda **row: ({"id": row["id"]}, row)
+    table.send(update(id=1, a=str(NUMBERS)), update(id=1, a=None))
+    assert table.rows() == [(1, None)]
+    table.send(update(id=1, a=NUMBERS), update(id=1, a=None))
+    table.check_blocked()
+
+
+def test_a_large_array_from_before_the_topic_was_attached_does_not_turn_null(cluster, mock):
+    cluster.sql(
+        "CREATE TABLE t (id int PRIMARY KEY, a text[])", f"INSERT INTO t VALUES (1, ARRAY{LARGE}), (2, '{{x}}')"
+    )
+    cluster.sql(f"ALTER TABLE t SET {mock.source('t', format='debezium-json').removeprefix('WITH ')}")
+    mock.send("t", [EVENTS.at(id).update(id=id, a=None) for id in (1, 2)])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(0,)]
+
+
 def test_a_placeholder_shows_that_null_is_null(follow):
     table = follow()
     table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).update(id=1, a=[OMITTED]))
@@ -138,11 +159,16 @@ def test_flattened_events_without_schemas_are_doubted_at_any_sign_of_debezium(fo
     table.check_blocked()
 
 
-def test_another_producers_large_arrays_turn_null_and_change_their_keys(follow):
+def test_another_producers_large_arrays_turn_null_once_that_is_declared(follow):
+    """Until then they may be flattened events. A small array, and a change of key, need no declaration."""
     table = follow("upsert-json", type="float8[]")
     rows = [({"id": id}, {"id": id, "a": a, "__op": 0}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
     table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
-    table.send(tombstone(4), partition=1)
+    table.send(*(({"id": 4}, {"a": a}) for a in ([1], None)), tombstone(4), partition=1)
+    (reason,) = table.reasons()
+    assert "If Debezium doesn't write this topic" in reason
+    table.check_blocked()
+    table.cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
     assert (table.rows(), table.reasons()) == ([(1, None), (3, None)], [])
 
 

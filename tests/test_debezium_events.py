@@ -23,7 +23,7 @@ from harness.debezium import (
     cents,
     struct,
 )
-from harness.kafka import await_offsets, await_state
+from harness.kafka import await_offsets, first_release
 
 
 @pytest.fixture
@@ -137,6 +137,34 @@ def test_a_change_of_key_beside_an_omitted_value_does_not_lose_the_row(cluster, 
     changes = [topic.at(1).insert(id=1, v="long"), *topic.at(2).delete(id=1, v=None), topic.insert(id=2, v=OMITTED)]
     follow("id int PRIMARY KEY, v text", changes)
     assert rows(cluster) == [(2, "long")]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("count", [1, 40])
+def test_a_change_of_key_that_is_repeated_takes_no_other_rows_value(cluster, mock, follow, count, restarts):
+    """Every other old key is used again. The last change is new, although it wrote to the log before the others."""
+    topic, repeated, ids = Debezium(v=TEXT), [], range(1, count + 1)
+    for id in ids:
+        repeated += [*topic.at(100 + 2 * id).delete(id=id, v=None), topic.insert(id=-id, v=OMITTED)]
+        repeated += [topic.at(101 + 2 * id).insert(id=id, v="second")] * (id % 2)
+    first = [topic.at(1).insert(id=id, v=f"first {id}") for id in [*ids, 98]]
+    follow("id int PRIMARY KEY, v text", first + repeated)
+    if restarts:
+        cluster.kill()
+        cluster.start()
+    mock.send("t", [*repeated, *topic.at(99 + 2 * count).delete(id=98, v=None), topic.insert(id=99, v=OMITTED)])
+    await_offsets(cluster, {"t/0": len(first) + 2 * len(repeated) + 2})
+    expected = [(-id, f"first {id}") for id in ids] + [(id, "second") for id in ids[::2]] + [(99, "first 98")]
+    assert rows(cluster) == sorted(expected)
+
+
+def test_a_change_of_key_that_an_attached_table_may_have_had_takes_no_other_rows_value(cluster, mock):
+    topic = Debezium(v=TEXT)
+    mock.send("t", [*topic.at(1).delete(id=1, v=None), topic.insert(id=2, v=OMITTED), topic.at(2).insert(id=1, v="b")])
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t VALUES (2, 'a'), (1, 'b')")
+    cluster.sql(f"ALTER TABLE t SET {mock.source('t', format='debezium-json').removeprefix('WITH ')}")
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, "b"), (2, "a")]
 
 
 def test_kafka_connects_envelope_does_not_give_a_row_of_nulls(cluster, follow):
@@ -402,14 +430,9 @@ def test_a_table_of_the_first_release_has_its_old_defaults_as_options(mock, laun
 @pytest.fixture
 def upgraded(mock, launch, monkeypatch):
     """A cluster whose table `t` and view `v` were made by the first release, which applied all events below."""
-    if "SEAMLINE_RELEASED" not in os.environ:
-        pytest.skip("set SEAMLINE_RELEASED to the first release's binary")
-    with monkeypatch.context() as earlier:
-        earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
-        cluster = launch()
+    with first_release(launch, monkeypatch) as cluster:
         cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {mock.source('t', format='debezium-json')}")
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
-        cluster.kill()
     cluster.start()
     patiently(cluster.await_ready, "v")
     return cluster
@@ -417,15 +440,28 @@ def upgraded(mock, launch, monkeypatch):
 
 def test_a_table_of_the_first_release_skips_no_row_that_has_a_default_or_lost_a_column(upgraded, mock):
     mock.send("t", [Debezium(n=INT | {"default": 7}).insert(id=1, n=7), Debezium(m=INT).insert(id=2, m=2)])
-    assert "field_aliases" in await_state(upgraded, "stopped")
+    await_offsets(upgraded, {"t/0": 1})
     upgraded.sql("ALTER TABLE t SET (field_aliases = 'n=m')")
-    assert rows(upgraded) == [(1, 7), (2, 2)]
+    assert rows_after_setting(upgraded, "replace_null_with_default", "false") == [(1, 7), (2, 2)]
 
 
-def test_a_table_of_the_first_release_stops_at_events_with_another_key(upgraded, mock):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_whole_row_clears_a_reject_in_a_table_of_the_first_release(upgraded, mock, restarts):
+    mock.send("t", [Debezium(n=INT).insert(id=id, n="unfit") for id in (1, 2)])
+    await_offsets(upgraded, {"t/0": 1})
+    if restarts:
+        upgraded.kill()
+        upgraded.start()
+    for id in 1, 2:
+        check_blocked(upgraded, "rejected")
+        mock.send("t", [Debezium(n=INT).update(id=id, n=id)])
+        await_offsets(upgraded, {"t/0": 1 + id})
+    assert rows(upgraded) == [(1, 1), (2, 2)]
+
+
+def test_a_table_of_the_first_release_rejects_events_with_another_key(upgraded, mock):
     mock.send("t", [({"code": "a"}, {"op": "c", "after": {"id": 1, "code": "a"}})])
-    assert "on_error = 'block'" in await_state(upgraded, "stopped")
-    upgraded.sql("ALTER TABLE t SET (on_error = 'block')")
+    await_offsets(upgraded, {"t/0": 0})
     check_blocked(upgraded, "message.key.columns")
     mock.send("t", [({"id": 1}, {"op": "r", "after": {"id": 1, "code": "a"}})])
     await_offsets(upgraded, {"t/0": 1})

@@ -243,5 +243,6 @@ def test_a_message_that_cannot_be_held_holds_nothing_up(cluster, mock):
     cluster.sql(f"CREATE TABLE t (id int, amounts numeric[]) {mock.source('t')}")
     mock.send("t", [b'{"id": 1, "amounts": [%s]}' % b",".join([b"1e100000"] * 100_000), {"id": 2}])
     await_offsets(cluster, {"t/0": 1})
+    skip_rejects(cluster)
     assert (cluster.value("SELECT id FROM t"), cluster.value("SELECT source_offset FROM t_rejected")) == (2, 0)
     assert "value" in cluster.value("SELECT reason FROM t_rejected")

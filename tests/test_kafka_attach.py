@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import patiently, refused, until
+from harness.kafka import await_offsets, await_state
 
 NOON_MS = 1_777_636_800_000
 
@@ -44,7 +45,7 @@ def test_a_topic_is_attached_at_offsets(cluster, mock):
     for start_at, saying in ("0=1", "partitions 0 to 1"), ("0=1, 1=2", "ends at offset 1"), ("soon", "must be"):
         with refused("22023", saying):
             attach(cluster, mock, start_at=start_at)
-    attach(cluster, mock, start_at="0=1, 1=1")
+    attach(cluster, mock, start_at="0=1, 1=1", on_error="skip")
     await_ids(cluster, [1, 2, 3])
     cluster.kill()
     mock.send("t", [*messages(4), b"{"], partition=1)
@@ -67,6 +68,34 @@ def test_a_topic_is_attached_at_a_time(cluster, tansu):
     await_ids(cluster, [1, 2, 3, 4])
     tansu.send("t", messages(5), partition=1, timestamp=NOON_MS - 1)
     await_ids(cluster, [1, 2, 3, 4, 5])
+
+
+def test_another_start_takes_each_message_once(cluster, tansu):
+    """Row 4 lies behind row 5, and is older."""
+    create(cluster)
+    tansu.create("t", 1)
+    for id in 3, 5, 4, 6:
+        tansu.send("t", messages(id), timestamp=NOON_MS + id - 5)
+    attach(cluster, tansu, start_at="0=3")
+    await_ids(cluster, [1, 2, 6])
+    noon = datetime.fromtimestamp(NOON_MS / 1000, UTC)
+    for start_at, ids in (noon, [5, 6]), ("0=1", [4, 5, 6]), ("latest", [4, 5, 6]), ("earliest", [3, 4, 5, 6]):
+        cluster.sql(f"ALTER TABLE t SET (start_at = '{start_at}')")
+        assert [id for (id,) in cluster.sql("SELECT id FROM v ORDER BY id")] == [1, 2, *ids]
+    cluster.sql("ALTER TABLE t RESET (start_at)", "SET background_ddl = true", "ALTER TABLE t SET (start_at = '0=0')")
+    cluster.kill()
+    tansu.send("t", messages(7))
+    cluster.start()
+    await_offsets(cluster, {"t/0": 4})
+    await_state(cluster, "running")
+    await_ids(cluster, [1, 2, 3, 4, 5, 6, 7])
+
+    tansu.delete("t")
+    tansu.create("t", 1)
+    tansu.send("t", messages(8))
+    assert "start_at" in await_state(cluster, "stopped")
+    cluster.sql("ALTER TABLE t SET (start_at = 'earliest')")
+    await_ids(cluster, [1, 2, 3, 4, 5, 6, 7, 8])
 
 
 def test_the_guide_to_loading_runs(launch, tansu, tmp_path):

@@ -8,7 +8,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import patiently, refused, until
-from harness.kafka import Tansu, await_offsets, await_state, offsets
+from harness.kafka import Tansu, await_offsets, await_state, mend_markers, offsets
 from harness.relay import Relay
 
 ACCEPT = "ALTER TABLE t SET (history = 'partial')"
@@ -87,23 +87,9 @@ def test_messages_that_the_broker_deleted_unread_stop_the_table(cluster, mock, r
     assert cluster.sql("SELECT * FROM later_rejected") == []
 
 
-def with_checksum(marker):
-    """The mock gives a transaction's marker no CRC-32C, for which Seamline would refuse it."""
-    crc = 0xFFFFFFFF
-    for byte in marker[2]:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (crc & 1) * 0x82F63B78
-    return marker[1] + (crc ^ 0xFFFFFFFF).to_bytes(4) + marker[2]
-
-
 @pytest.mark.parametrize("key, format", [("", "json"), ("PRIMARY KEY", "upsert-json")])
 def test_a_deleted_marker_is_no_lost_message(stack, cluster, mock, key, format):
-    relay = stack.enter_context(Relay())
-    relay.port = mock.advertise(1, relay.address)
-    relay.change = lambda data: re.sub(rb"(?s)(\0{3}\x42.{4}\x02)\0{4}(.{57})", with_checksum, data)
-    mock.create("t", 4)
-    mock.lead("t", 0, 1)
+    mend_markers(stack, mock, "t")
     producer = Producer(mock.settings | {"transactional.id": "p"})
     producer.init_transactions()
     for n in range(3):

@@ -136,6 +136,25 @@ def restart(cluster):
     cluster.start()
 
 
+def test_the_order_of_reading_does_not_matter_although_timestamps_fall_or_tie(cluster, mock):
+    """A key has its last message of the partition with its highest timestamp; in a tie, of the higher one."""
+    dice, ranks, values, last = random.Random(4), {}, {}, {}
+    mock.create("t", 4)
+    create(cluster, mock)
+    for step in range(12):
+        partition, timestamp, ids = dice.randrange(3), dice.randint(1, 4), dice.sample(range(200), 60)
+        mock.send("t", [(id, {"v": step}) for id in ids], partition, timestamp)
+        ranks |= {id: max((timestamp, partition), ranks.get(id, ())) for id in ids}
+        values |= {(id, partition): str(step) for id in ids}
+        last[f"t/{partition}"] = last.get(f"t/{partition}", -1) + len(ids)
+        await_offsets(cluster, last)
+        if step == 6:
+            restart(cluster)
+    expected = {id: values[id, partition] for id, (_, partition) in ranks.items()}
+    assert dict(cluster.sql("SELECT * FROM t")) == expected
+    assert dict(cluster.sql("REFRESH TABLE t", "SELECT * FROM t")) == expected
+
+
 @pytest.mark.parametrize("key", ["id", "name", "amount", "name, id, amount, is_even, day"])
 def test_messages_in_any_order_leave_each_key_with_its_newest_through_restarts(cluster, mock, key):
     """A key's timestamps rise within each partition, and have no order otherwise."""

@@ -1,15 +1,13 @@
-"""What follows from a rejected Kafka message: a keyed table is unreadable until the reject is dealt with."""
+"""What follows from a rejected Kafka message: a table is unreadable until the reject is dealt with."""
 
-import os
 import random
 import signal
 from datetime import datetime, timedelta
-from pathlib import Path
 
 import pytest
 
 from harness import in_background, patiently, refused
-from harness.kafka import await_offsets, await_state
+from harness.kafka import await_offsets, await_state, first_release
 
 OMITTED = "__debezium_unavailable_value"
 
@@ -62,6 +60,19 @@ def test_on_error_decides_whether_rejects_block(cluster, stale):
     assert (cluster.value("SELECT * FROM v"), rejected(cluster)) == (11, [1])
     cluster.sql("ALTER TABLE t RESET (on_error)")
     assert_blocked(cluster, "t", "v")
+
+
+@pytest.mark.parametrize(
+    "remedy, total", [("DELETE FROM t_rejected", 12), ("ALTER TABLE t SET (time_unit = 's')", 112)]
+)
+def test_a_table_without_a_key_gives_no_total_that_lacks_a_rejected_message(cluster, mock, remedy, total):
+    cluster.sql(f"CREATE TABLE t (n int, at timestamp) {mock.source('t')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    mock.send("t", [{"n": 5}, {"n": 100, "at": 1}, {"n": 7}])
+    await_offsets(cluster, {"t/0": 2})
+    assert_blocked(cluster, "t", "v")
+    cluster.sql(remedy)
+    assert cluster.value("SELECT * FROM v") == total
 
 
 def test_a_reject_without_a_known_key_outlasts_all_later_rows(cluster, mock):
@@ -153,26 +164,39 @@ def test_a_table_with_more_rejects_than_fit_in_memory_stops_until_they_are_mende
     assert cluster.value("SELECT count(*) FROM t") == 200_000
 
 
-@pytest.mark.skipif("SEAMLINE_RELEASED" not in os.environ, reason="set SEAMLINE_RELEASED to the first release's binary")
-def test_a_keyed_table_of_the_first_release_stays_readable_beside_its_rejects(launch, mock, monkeypatch):
+@pytest.mark.parametrize("key, format", [("PRIMARY KEY", "upsert-json"), ("", "json")])
+def test_only_the_rejects_since_its_upgrade_block_a_table_of_the_first_release(launch, mock, monkeypatch, key, format):
     """Its topic was trimmed before it was created, which that release allowed."""
     for id in range(2):
         mock.send("t", [{"id": id}])
     mock.trim("t", 1)
-    with monkeypatch.context() as earlier:
-        earlier.setattr("harness.cluster.BINARY", Path(os.environ["SEAMLINE_RELEASED"]))
-        cluster = launch()
-        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp) {mock.source('t', format='upsert-json')}")
+    with first_release(launch, monkeypatch) as cluster:
+        cluster.sql(f"CREATE TABLE t (id int {key}, at timestamp) {mock.source('t', format=format)}")
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(id) FROM t")
         mock.send("t", [{"id": 10, "at": 1}])
         await_offsets(cluster, {"t/0": 2})
-        cluster.kill()
-    mock.send("t", [{"id": 100}, {"id": 1000, "at": 1}])
+    mock.send("t", [{"id": 100}])
     cluster.start()
+    await_offsets(cluster, {"t/0": 3})
+    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
+    mock.send("t", [{"id": 1000, "at": 1}])
     await_offsets(cluster, {"t/0": 4})
-    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2, 4])
-    assert "key_partitioning = 'fixed', on_error = 'skip'" in cluster.value("SHOW CREATE TABLE t")
-    cluster.sql("ALTER TABLE t SET (on_error = 'block', time_unit = 's', history = 'partial')")
     assert_blocked(cluster, "t")
-    cluster.sql("REFRESH TABLE t")
+    cluster.sql("DELETE FROM t_rejected WHERE source_offset = 4")
+    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
+    cluster.sql("ALTER TABLE t SET (time_unit = 's', history = 'partial')", "REFRESH TABLE t")
+    cluster.await_ready("v")
     assert cluster.value("SELECT * FROM v") == 1111
+
+
+def test_a_key_of_a_table_of_the_first_release_may_move_between_partitions(launch, mock, monkeypatch):
+    mock.create("t", 4)
+    with first_release(launch, monkeypatch) as cluster:
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v text) {mock.source('t')}", "CREATE TABLE next (n int)")
+    for partition, (v, timestamp) in enumerate([("new", 2000), ("old", 1000)]):
+        cluster.kill()
+        cluster.start()
+        mock.send("t", [{"id": 1, "v": v}], partition, timestamp)
+        await_offsets(cluster, {f"t/{it}": 0 for it in range(partition + 1)})
+    assert cluster.sql("SELECT v FROM t") == [("new",)]
+    cluster.sql("DROP TABLE t")

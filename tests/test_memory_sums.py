@@ -171,7 +171,7 @@ def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(laun
     with Mock() as broker, within_memory(cluster.workers[0], MEMORY_MIB):
         broker.create("t", 4)
         one_batch(broker, "zstd", [{"n": 1}, b'{"n": 2, "ignored": "%s"}' % (b"x" * 400_000_000), {"n": 3}])
-        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
+        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t', on_error='skip')}")
         until(lambda: cluster.sql("SELECT n FROM t ORDER BY n") == [(1,), (3,)], "the others have arrived")
         [(offset, reason)] = cluster.sql('SELECT source_offset, reason FROM t_rejected')
         assert offset == 1 and "--memory" in reason
@@ -193,7 +193,7 @@ def test_a_small_worker_rejects_no_kafka_message_that_a_larger_one_would_take(la
         broker.producer = Producer(broker.settings | {"message.max.bytes": 10**9, "compression.type": "zstd"})
         for partition in range(2):
             broker.send("t", [b'{"n": 1, "ignored": "%s"}' % (b"x" * size) for size in (40_000_000, 10_000_000)], partition)
-        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t', on_error='skip')}")
         are_read = lambda: messages_read(cluster) == 4  # noqa: E731
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or are_read(), "the small worker has met its messages")
@@ -214,7 +214,7 @@ def test_a_kafka_message_waits_for_a_larger_worker_while_that_is_away(launch, me
     with Mock() as broker:
         broker.create("t", 4)
         one_batch(broker, "zstd", [b'{"n": 1, "ignored": "%s"}' % (b"x" * 10_000_000)])
-        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t')}")
+        patiently(cluster.sql, f"CREATE TABLE IF NOT EXISTS t (n int) {broker.source('t', on_error='skip')}")
         is_read = lambda: messages_read(cluster)  # noqa: E731
         waiting = "SELECT * FROM seamline.sources WHERE error LIKE '%waits for a larger worker%'"
         until(lambda: patiently(cluster.sql, waiting) or is_read(), "the small worker has met the message")

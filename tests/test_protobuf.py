@@ -78,10 +78,11 @@ def frame(registry, text, **more):
     return b"\0" + registry.register({"schema": text, "schemaType": "PROTOBUF"} | more).to_bytes(4)
 
 
-def follow(cluster, mock, registry, columns, messages, format="protobuf"):
+def follow(cluster, mock, registry, columns, messages, format="protobuf", **options):
     """Returns the table's rows, and the reasons for its rejects."""
     mock.send("t", messages)
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format=format, schema_registry=registry.url)}")
+    source = mock.source("t", format=format, schema_registry=registry.url, **options)
+    cluster.sql(f"CREATE TABLE t ({columns}) {source}")
     reasons = cluster.sql("SELECT reason FROM t_rejected ORDER BY source_offset")
     return cluster.sql("SELECT * FROM t ORDER BY 1"), [reason for (reason,) in reasons]
 
@@ -145,6 +146,14 @@ def test_schemas_in_text_evolve_and_refer_to_others(cluster, mock, registry):
     assert cluster.value("SELECT max(id) FROM t") == 4
 
 
+def test_googles_enums_keep_their_elements_and_its_timestamps_their_zone(cluster, mock, registry):
+    fields = "repeated google.type.DayOfWeek days = 1; google.type.Month month = 2; google.protobuf.Timestamp at = 3;"
+    start = frame(registry, f'syntax = "proto3"; message Row {{ {fields} }}')
+    message = start + b"\0\x0a\x03\x01\x02\x05\x10\x0c\x1a\x02\x08\x01"
+    rows, _ = follow(cluster, mock, registry, "month int, days text[], at text", [message])
+    assert rows == [(12, ["1", "2", "5"], "1970-01-01 00:00:01+00")]
+
+
 def test_a_bad_message_is_rejected_and_holds_up_no_other(cluster, mock, registry):
     start = frame(registry, 'syntax = "proto3"; message Row { int64 id = 1; string note = 2; }')
     bad = {
@@ -156,6 +165,6 @@ def test_a_bad_message_is_rejected_and_holds_up_no_other(cluster, mock, registry
         frame(registry, "message {") + b"\0": "schema 2: expected",
         frame(registry, '"int"', schemaType="AVRO") + b"\0": "its type is AVRO",
     }
-    rows, reasons = follow(cluster, mock, registry, "id int", [*bad, start + b"\0"])
+    rows, reasons = follow(cluster, mock, registry, "id int", [*bad, start + b"\0"], on_error="skip")
     assert [it for it, words in zip(reasons, bad.values(), strict=True) if words not in it] == []
     assert rows == [(0,)]

@@ -215,11 +215,42 @@ def test_a_topics_column_is_filled_from_every_message_that_is_sent_after_it_was_
     count = stop()
     await_offsets(cluster, {f"t/{partition}": (count - 1 - partition) // 4 for partition in range(4)})
     assert cluster.sql("SELECT * FROM v") == [(count, sum(range(count)))]
+    cluster.sql("ALTER TABLE t SET (partial_columns = 'b, c')")
     assert not cluster.sql(
         f"SELECT * FROM t WHERE b IS NULL AND id >= {since['b']} OR c IS NULL AND id >= {since['c']}"
     )
     cluster.sql("REFRESH TABLE t")
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [(id, 2, 3) for id in range(count)]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_a_column_whose_field_was_left_unread_fails_until_it_is_filled_or_accepted(cluster, mock, key):
+    """No message had `fresh`, and the one with `copy` had its column's own field too."""
+    mock.send("t", [{"id": 1, "n": 5, "copy": 5, "Tax": 10, "tip": 2, "remark": "x", "fresh": None}])
+    cluster.sql(f"CREATE TABLE t (id int {key}, n int, note text) {mock.source('t')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    cluster.sql("ALTER TABLE t ADD tax int, ADD tip int, ADD fresh int")
+    cluster.sql("ALTER TABLE t SET (field_aliases = 'n=copy, note=remark')")
+    assert cluster.sql("SELECT id, n, fresh, sum FROM t, v") == [(1, 5, None, 5)]
+    uses = ["SELECT * FROM t WHERE id = 1", "SELECT id FROM t WHERE tip IS NULL", "SELECT note FROM t"]
+    for use in *uses, "CREATE MATERIALIZED VIEW w AS SELECT tax FROM t", "SUBSCRIBE t":
+        with refused("55000", "partial_columns"):
+            cluster.sql(use)
+    cluster.sql("ALTER TABLE t SET (partial_columns = 'tip')")
+    assert cluster.sql("SELECT tip FROM t") == [(None,)]
+    cluster.sql("REFRESH TABLE t")
+    assert cluster.sql("SELECT * FROM t") == [(1, 5, "x", 10, 2, None)]
+    cluster.sql("ALTER TABLE t DROP tax", "ALTER TABLE t ADD tax bigint")
+    with refused("55000", "partial_columns = 'tip, tax'"):
+        cluster.sql("SELECT tax FROM t")
+
+
+def test_more_unread_fields_than_are_kept_put_only_later_columns_in_doubt(cluster, mock):
+    mock.send("t", [{"id": id, f"field_{id}": 1} for id in range(1000)])
+    cluster.sql(f"CREATE TABLE t (id int, never int) {mock.source('t')}", "ALTER TABLE t ADD field_999 int")
+    assert cluster.sql("SELECT count(id), count(never) AS never FROM t") == [(1000, 0)]
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT field_999 FROM t")
 
 
 def test_rejects_are_decoded_again_once_their_column_is_wider_or_gone(cluster, mock):

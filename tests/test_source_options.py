@@ -77,7 +77,7 @@ def test_changes_that_are_refused_change_nothing(cluster, mock):
         ("t RESET (brokers)", "22023", "is required"),
         ("t SET (time_unit = 'weeks')", "22023", "time_unit"),
         ("t SET (format = 'upsert-json')", "22023", "PRIMARY KEY"),
-        ("t SET (on_error = 'block')", "22023", "PRIMARY KEY"),
+        ("t SET (on_error = 'stop')", "22023", "block, skip"),
         ("t SET (sasl_password = 'hunter2')", "22023", "need a security_protocol"),
         ("t SET (time_unit = 's', retention = '1 day', retention_column = 'at')", "0A000", "at once"),
         ("plain SET (time_unit = 's')", "0A000", "without a source"),

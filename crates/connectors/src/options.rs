@@ -133,6 +133,7 @@ impl Options {
             connector: connector.into(),
             options: self.shown,
             settings,
+            unread_fields: slot.is_none().then(Default::default),
             slot,
             owner,
             state,
@@ -140,6 +141,8 @@ impl Options {
             retypings: Vec::new(),
             types: Default::default(),
             attached: None,
+            late_stamps: None,
+            has_old_rejects: false,
         })
     }
 }

@@ -78,6 +78,7 @@ impl Rights<'_> {
             | Command::DetachSource(..)
             | Command::AdoptSources
             | Command::SetSourceSettings(..)
+            | Command::NoteUnreadFields(..)
             | Command::SetSourceState(..)
             | Command::Recopy(..)
             | Command::Retype(..)

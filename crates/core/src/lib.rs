@@ -31,6 +31,7 @@ pub mod stored_type;
 pub mod subscription;
 pub mod take;
 pub mod terms;
+pub mod unread_fields;
 pub mod user;
 pub mod write;
 

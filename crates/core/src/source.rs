@@ -5,9 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::unread_fields::UnreadFields;
 use crate::{RelationId, Result, SqlState};
 
 const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
+
+/// How the reasons of new rejects begin, in a list that may also have [old ones](Source::has_old_rejects).
+pub const SINCE_UPGRADE: &str = "since the upgrade: ";
 
 /// Where a table's rows come from, if not from clients.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +37,15 @@ pub struct Source {
     /// If it was attached to a table that existed, the id of its rejects table. The table may then have rows that the source lacks.
     #[serde(default)]
     pub attached: Option<RelationId>,
+    /// The id of its [stamps](crate::catalog::Relation::stamps), if an upgrade has added them.
+    #[serde(default)]
+    pub late_stamps: Option<RelationId>,
+    /// Whether it is from a release in which its rejects blocked no reads. Then only those with [`SINCE_UPGRADE`] block any.
+    #[serde(default)]
+    pub has_old_rejects: bool,
+    /// Those of its topic. None for a database, and until a catalog from before they were kept has been migrated.
+    #[serde(default)]
+    pub unread_fields: Option<UnreadFields>,
 }
 
 impl Source {

@@ -70,7 +70,7 @@ def publisher(client):
     """Feeds a topic, whose every tenth message is bad, and reads its table with its offset."""
     with Mock() as broker:
         broker.create("topic", 4)
-        client.insist("ddl", f"CREATE TABLE IF NOT EXISTS topic (n bigint) {broker.source('topic')}")
+        client.insist("ddl", f"CREATE TABLE IF NOT EXISTS topic (n bigint) {broker.source('topic', on_error='skip')}")
         for first in itertools.count(0, 10):
             broker.send("topic", [*({"n": n} for n in range(first, first + 9)), b"{bad"])
             with client.call("topic", sent=first + 9) as call:

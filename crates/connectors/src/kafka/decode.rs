@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
+use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
@@ -17,6 +18,9 @@ use super::reject::{Reject, row_keys};
 use super::settings::Settings;
 use super::stamps::Stamp;
 use crate::rows::Rows;
+
+/// About what the note of a message's unread fields takes.
+const BYTES_PER_UNREAD_FIELDS: usize = 512;
 
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
 #[derive(Clone, PartialEq)]
@@ -38,6 +42,8 @@ pub struct Decoded {
     pub incomplete: Incomplete,
     /// What some rows expect of the stored ones with their keys.
     pub expectations: BTreeMap<usize, Expectation>,
+    /// Those of its rows' messages that the catalog may lack.
+    pub unread_fields: UnreadFields,
 }
 
 pub struct Decoder {
@@ -51,6 +57,8 @@ pub struct Decoder {
     truncates: bool,
     raw: Vec<u8>,
     rejected: Vec<(Origin, Reason)>,
+    /// With the number of the message that has them.
+    unread_fields: Vec<(usize, UnreadFields)>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
     numeric_columns: Vec<usize>,
@@ -79,6 +87,7 @@ impl Decoder {
             origins: Vec::new(),
             raw: Vec::new(),
             rejected: Vec::new(),
+            unread_fields: Vec::new(),
             messages: 0,
             expanded_bytes: 0,
             row_sizes,
@@ -102,6 +111,7 @@ impl Decoder {
     /// About how many bytes it holds, or its rows will displace if that is more.
     pub fn bytes(&self) -> usize {
         let held = self.raw.len() + self.rows.bytes() + self.expanded_bytes + self.rejected.len() * size_of::<Reject>();
+        let held = held + self.unread_fields.len() * BYTES_PER_UNREAD_FIELDS;
         held.max(self.row_sizes.displaced_by(self.rows.target().table, self.rows.len()))
     }
 
@@ -109,9 +119,10 @@ impl Decoder {
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
-        let Findings { lsn, expectation } = findings;
+        let Findings { lsn, expectation, unread_fields } = findings;
         let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
+            self.unread_fields.extend((!unread_fields.is_empty()).then_some((origin.number, unread_fields)));
             self.expectations.extend(expectation.map(|it| (self.rows.len() - 1, it)));
         }
         match effect {
@@ -191,6 +202,9 @@ impl Decoder {
             rejected.push((self.origins[row].clone(), reason));
         }
         rejected.sort_by_key(|(origin, _)| origin.number);
+        let found = take(&mut self.unread_fields).into_iter();
+        let applied = found.filter(|(number, _)| rejected.binary_search_by_key(number, |it| it.0.number).is_err());
+        let unread_fields = self.interpreter.note_unread_fields(applied.map(|(_, fields)| fields));
         let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
         let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
         let expectations = take(&mut self.expectations).into_iter();
@@ -203,6 +217,7 @@ impl Decoder {
             rejects,
             incomplete,
             expectations,
+            unread_fields,
         })
     }
 

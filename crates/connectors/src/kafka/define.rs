@@ -6,6 +6,7 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, Source, SourceState};
+use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_sql::Type;
 
@@ -25,7 +26,7 @@ const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debez
 /// The options that decide what the table's offsets mean, and which worker has each.
 const FIXED: [&str; 2] = ["topic", "key_partitioning"];
 /// How the names of the options begin that have no bearing on how a message is decoded.
-const NOT_OF_DECODING: [&str; 9] = [
+const NOT_OF_DECODING: [&str; 10] = [
     "brokers",
     "group_id",
     "security_protocol",
@@ -35,6 +36,7 @@ const NOT_OF_DECODING: [&str; 9] = [
     "history",
     "topic_identity",
     "on_error",
+    PARTIAL_COLUMNS,
 ];
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
@@ -110,20 +112,26 @@ pub async fn alter(
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
     (settings.start, settings.loss_accepted_until) = (before.start, before.loss_accepted_until);
+    settings.earlier_starts.clone_from(&before.earlier_starts);
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
     if accepts_loss {
         settings.accept_loss(known(bounds.clone())?);
     }
-    let moves_start = new.option("start_at") != old.option("start_at") || sets_start && table.is_stopped();
-    if moves_start {
+    let changes_format = settings.format != before.format
+        || discriminant(&settings.serialization) != discriminant(&before.serialization);
+    let start_of = |source: &Source| source.option("start_at").unwrap_or("earliest").trim().to_lowercase();
+    if start_of(&new) != start_of(&old) || sets_start && (table.is_stopped() || changes_format) {
+        let earlier = settings.start.take();
         read_again(&mut new, &mut settings, bounds, "its start has changed").await?;
+        if old.attached.is_some() && table.key().is_empty() && !stop::has_lost_its_place(&old) {
+            // It keeps its rows, and so needs its offsets to tell which messages it has.
+            (new.refreshes, settings.earlier_starts) = (old.refreshes, [before.earlier_starts, vec![earlier]].concat());
+        }
         if !settings.is_partial {
             check_untrimmed(&settings, "also set history = 'partial'")?;
         }
-    } else if settings.format != before.format
-        || discriminant(&settings.serialization) != discriminant(&before.serialization)
-    {
+    } else if changes_format {
         check_not_attached(&old)?;
         read_again(&mut new, &mut settings, bounds, "its format has changed").await?;
         if !accepts_loss {
@@ -144,9 +152,11 @@ pub async fn alter(
         if (sets_decoding || table.is_stopped()) && !table.is_in_first_copy() {
             new.state = SourceState::Recopying { reason: "its options have changed".into(), has_copy: true };
         }
-        if sets_decoding && catalog.get(table.rejects_id(id)).is_some_and(|rejects| rejects.key().is_empty()) {
-            notices
-                .push("the rejects of a table from an older release are not decoded again: run REFRESH TABLE".into());
+        if sets_decoding
+            && !table.key().is_empty()
+            && catalog.get(table.rejects_id(id)).is_some_and(|rejects| rejects.key().is_empty())
+        {
+            notices.push("rejects from before the upgrade are not decoded again: run REFRESH TABLE".into());
         }
     }
     new.settings = vault.seal(&settings, has_secrets)?;
@@ -173,6 +183,7 @@ async fn read_again(source: &mut Source, settings: &mut Settings, bounds: Result
         bounds => (settings.starts, settings.loss_accepted_until) = (bounds.starts, Default::default()),
     }
     source.refreshes += 1;
+    settings.earlier_starts.clear();
     source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };
     start::resolve(source.option("start_at"), settings).await.map(|start| settings.start = start)
 }
@@ -191,8 +202,6 @@ fn check(table: &Relation, settings: &Settings) -> Result<()> {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
-    } else if table.key().is_empty() && table.has_option("on_error", "block") {
-        return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
     }
     Declarations::of(table).map(drop)
 }

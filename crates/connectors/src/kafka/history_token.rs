@@ -41,6 +41,9 @@ pub struct LastRead {
     /// Its last gap, until the messages which that makes suspect have been read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,
+    /// How far it had come from each of the table's [earlier starts](super::settings::Settings::earlier_starts).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier_ends: Vec<u64>,
     /// For an attached table, where the partition ended when it was first read.
     pub backlog_end: u64,
     /// The highest timestamp of the messages that have been taken, in milliseconds since 1970.

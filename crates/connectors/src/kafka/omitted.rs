@@ -120,7 +120,8 @@ impl<'a> Replaced<'a> {
     /// Takes note of a whole row or a deletion in the batch.
     pub fn write(&mut self, row: usize) {
         if let Some(current) = self.rows.get_mut(self.keys.row(row).data()) {
-            *current = (!self.replay.put.deletes[row]).then(|| sizes(&self.types, &self.replay.put.rows, row));
+            *current = (self.replay.put.deletes.get(row) != Some(&true))
+                .then(|| sizes(&self.types, &self.replay.put.rows, row));
         }
         self.keep_values(row);
     }

@@ -6,6 +6,7 @@
 //! transactions do. A gap stops the table if it may have had [tombstones], and casts doubt on the [updates behind it](super::gaps).
 
 use std::cell::OnceCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use super::brokers::{Brokers, Offsets};
 use super::gaps::Gap;
 use super::history_token::{LastRead, LastReads};
 use super::moment::Moment;
+use super::settings::Start;
 use super::{stop, tombstones};
 
 /// How often the time at which an idle partition was complete is committed, in milliseconds.
@@ -42,6 +44,8 @@ pub struct Progress<'a> {
     /// As of when the table needs nothing of the partitions that it has no offsets for: of any, and of those seen empty since.
     unread_complete_at: Option<Moment>,
     empty_at: BTreeMap<i32, Moment>,
+    /// The [`LastRead::earlier_ends`] of the partitions that begin anew.
+    earlier_ends: BTreeMap<i32, Vec<u64>>,
     /// The partitions that have moved since the last batch.
     moved: BTreeSet<i32>,
     /// Where each partition ended before it was first fetched, if that is known.
@@ -69,6 +73,7 @@ impl<'a> Progress<'a> {
             read,
             unread_complete_at,
             empty_at: BTreeMap::new(),
+            earlier_ends: BTreeMap::new(),
             moved: BTreeSet::new(),
             first_ends: Offsets::new(),
             goals: BTreeMap::new(),
@@ -86,13 +91,18 @@ impl<'a> Progress<'a> {
     pub fn start(&mut self, partition: i32, ends: Option<&Ends>) -> Result<()> {
         self.first_ends.extend(ends.and_then(|ends| ends.offsets.get_key_value(&partition)));
         let settings = &self.brokers.settings;
+        if let Entry::Occupied(read) = self.read.entry(partition)
+            && read.get().earlier_ends.len() < settings.earlier_starts.len()
+        {
+            let read = read.remove();
+            self.earlier_ends.insert(partition, [&read.earlier_ends[..], &[read.next()]].concat());
+        }
         if let Some(start) = &settings.start
             && let Some(&offset) = start.offsets.get(&partition)
         {
-            // A time finds the first message that is left, and a gap just before that may have had later ones too.
+            // The message before shows how old a gap at the start is, and that a time has found the start behind one.
             let looks_back = self.is_attached
                 && self.is_keyed
-                && start.time.is_some()
                 && settings.starts.get(&partition).is_some_and(|&first| first < offset);
             self.skip_to(partition, offset - u64::from(looks_back));
         }
@@ -105,16 +115,24 @@ impl<'a> Progress<'a> {
 
     /// Takes note of a message, which has no digest and no timestamp if it was too large to be read.
     pub fn take(&mut self, partition: i32, offset: u64, digest: Option<u32>, timestamp_ms: Option<i64>) -> Result<()> {
-        self.check_hole(partition, offset)?;
+        self.check_hole(partition, offset, timestamp_ms)?;
         let read = self.entry(partition, offset);
         (read.last, read.digest, read.skipped) = (offset, digest, 0);
         read.max_timestamp_ms = read.max_timestamp_ms.max(timestamp_ms);
         Ok(())
     }
 
+    /// Whether the table is to have a message that has been taken: its start covers that, and no earlier one has.
+    pub fn is_wanted(&self, partition: i32, offset: u64, timestamp_ms: Option<i64>) -> bool {
+        let settings = &self.brokers.settings;
+        let covers = |start: &Option<Start>| start.as_ref().is_none_or(|it| it.covers(partition, offset, timestamp_ms));
+        let mut earlier = settings.earlier_starts.iter().zip(&self.read[&partition].earlier_ends);
+        covers(&settings.start) && !earlier.any(|(start, &end)| offset < end && covers(start))
+    }
+
     /// Takes note of a transaction's marker.
     pub fn pass_marker(&mut self, partition: i32, offset: u64) -> Result<()> {
-        self.check_hole(partition, offset).map(|()| self.skip_to(partition, offset + 1))
+        self.check_hole(partition, offset, None).map(|()| self.skip_to(partition, offset + 1))
     }
 
     /// The end of the gap that makes a partition's last message suspect, if one does.
@@ -131,7 +149,7 @@ impl<'a> Progress<'a> {
     /// Takes note that a fetch has found no more messages. Compaction may have removed the last ones.
     pub fn reach_end(&mut self, partition: i32) -> Result<()> {
         let end = self.first_ends.get(&partition).copied().unwrap_or(0);
-        self.check_hole(partition, end).map(|()| self.skip_to(partition, end))
+        self.check_hole(partition, end, None).map(|()| self.skip_to(partition, end))
     }
 
     /// Fails unless the brokers have the offset at which a partition goes on, or the user has accepted the loss of it.
@@ -197,9 +215,11 @@ impl<'a> Progress<'a> {
     }
 
     /// Passes the offsets up to `end`, which have no messages. Fails if compaction may have removed a deletion from them.
-    fn check_hole(&mut self, partition: i32, end: u64) -> Result<()> {
+    fn check_hole(&mut self, partition: i32, end: u64, behind_ms: Option<i64>) -> Result<()> {
         let (settings, next) = (&self.brokers.settings, self.next(partition));
-        if next >= end || !self.is_keyed {
+        let exact_start = settings.start.as_ref().filter(|start| start.time.is_none());
+        let first_needed = exact_start.and_then(|start| start.offsets.get(&partition)).map_or(next, |&it| it.max(next));
+        if first_needed >= end || !self.is_keyed {
             return Ok(());
         }
         if self.tombstone_retention_ms.get().is_none() {
@@ -213,8 +233,9 @@ impl<'a> Progress<'a> {
             && settings.loss_accepted_until.get(&partition).is_none_or(|&until| until < end)
             && self.keeps_tombstones_until.get(&partition).is_none_or(|&until| until <= now)
         {
-            let kept_ms =
-                tombstones::kept_for_ms(self.brokers, (partition, next), self.complete_at(partition), retention_ms)?;
+            let before_ms = self.read.get(&partition).and_then(|read| read.max_timestamp_ms);
+            let age = tombstones::Age { complete_at: self.complete_at(partition), before_ms, behind_ms };
+            let kept_ms = tombstones::kept_for_ms(self.brokers, partition, age, retention_ms)?;
             if kept_ms <= 0 {
                 return Err(stop::compacted_unread(&settings.producer(partition), next..end, retention_ms));
             }
@@ -250,7 +271,9 @@ impl<'a> Progress<'a> {
         let complete_at = self.complete_at(partition);
         self.read.entry(partition).or_insert_with(|| {
             let backlog_end = self.first_ends.get(&partition).copied().filter(|_| self.is_attached).unwrap_or(0);
-            let mut read = LastRead { last, backlog_end, ..LastRead::default() };
+            let mut earlier_ends = self.earlier_ends.remove(&partition).unwrap_or_default();
+            earlier_ends.resize(self.brokers.settings.earlier_starts.len(), 0);
+            let mut read = LastRead { last, backlog_end, earlier_ends, ..LastRead::default() };
             complete_at.into_iter().for_each(|at| read.set_complete_at(at));
             read
         })

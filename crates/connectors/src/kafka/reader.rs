@@ -143,7 +143,7 @@ impl Reader<'_> {
         };
         let Message { partition, offset, digest, timestamp_ms, .. } = message;
         self.progress.take(partition, offset, Some(digest), timestamp_ms)?;
-        if self.brokers.settings.start.as_ref().is_none_or(|start| !start.leaves_out(partition, offset, timestamp_ms)) {
+        if self.progress.is_wanted(partition, offset, timestamp_ms) {
             let (gap, is_backlog) = (self.progress.gap_before(partition), self.progress.is_in_backlog(partition));
             self.decoder.take(Message { gap, is_backlog, ..message });
         }

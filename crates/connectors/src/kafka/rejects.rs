@@ -1,4 +1,4 @@
-//! Keeps a Kafka table's list of rejected messages. While the list of a keyed table has any, the table can't be read.
+//! Keeps a Kafka table's list of rejected messages. While the list has any, the table can't be read.
 //!
 //! > A keyed table's rejects are the messages that no whole row or deletion of their key has followed.
 //!
@@ -19,12 +19,12 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::format::{IN_KEY_CHANGE, is_definition_mismatch, stored_in_doubt};
+use super::format::{IN_KEY_CHANGE, stored_in_doubt};
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Incomplete, Replaced};
 use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
+use super::share;
 use super::stamps::{Arrival, Stamp, Stamps};
-use super::{share, stop};
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.
@@ -78,7 +78,7 @@ impl<'a> Rejects<'a> {
     /// Takes note of a reject that is in the list.
     pub fn remember(&mut self, reject: &Reject) {
         self.last_rejected_at = self.last_rejected_at.max(reject.rejected_at);
-        if let Some(key) = reject.row_key.clone().filter(|_| !self.table.is_history) {
+        if let Some(key) = reject.row_key.clone() {
             self.index_bytes += key.len() + BYTES_PER_REJECT;
             self.index.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(reject.place);
         }
@@ -94,23 +94,10 @@ impl<'a> Rejects<'a> {
         self.index_bytes > share::max_reject_index_bytes()
     }
 
-    /// The first release applied events that don't fit their table's definition. Its tables skip rejects without anyone having
-    /// chosen that, and never decode them again. So they stop, where they would silently miss all further events.
-    fn check_skippable(&self, rejects: &[Reject]) -> Result<()> {
-        if self.table.is_history
-            && !self.followed.is_blocked_by_rejects()
-            && let Some(Reject { place, reason, .. }) = rejects.iter().find(|it| is_definition_mismatch(&it.reason))
-        {
-            return Err(stop::definition_mismatch(&self.table.settings.producer(place.0), place.1, reason));
-        }
-        Ok(())
-    }
-
     /// The writes for a batch, to the table, its rejects and its stamps.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
-        let Decoded { mut replay, stamps, rejects, incomplete, expectations } = decoded;
+        let Decoded { mut replay, stamps, rejects, incomplete, expectations, .. } = decoded;
         let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty();
-        self.check_skippable(&rejects)?;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
@@ -142,9 +129,11 @@ impl<'a> Rejects<'a> {
         } else if replay.put.rows.num_rows() > 0 {
             self.followed_through = self.last_rejected_at;
         }
-        let list = self.table.put(changes.removed, changes.added.into_values().collect());
+        let removed = if replay.truncates { Vec::new() } else { changes.removed };
+        let list = self.table.write(job, removed, changes.added.into_values().collect()).await?;
         let (stamps, truncates) = (self.stamps.as_mut().map(Stamps::put).transpose()?, replay.truncates);
-        let others = [list].into_iter().chain(stamps).map(|put| Replay { truncates, ..put.into() });
+        let others = [list].into_iter().chain(stamps.map(Replay::from));
+        let others = others.map(|other| Replay { truncates: truncates || other.truncates, ..other });
         let write = |replay: Replay| match replay.truncates || !replay.unchanged.is_empty() {
             true => Some(Write::Replay(replay)),
             false => (replay.put.rows.num_rows() > 0).then_some(Write::Put(replay.put)),

@@ -15,7 +15,7 @@ use seamline_core::cluster::{Command, Snapshot};
 use seamline_core::source::{Source, SourceState};
 use seamline_core::source_writer::Batch;
 use seamline_core::write::Write;
-use seamline_core::{Epoch, Error, RelationId, Result};
+use seamline_core::{Epoch, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -157,6 +157,7 @@ impl Session<'_> {
                     }
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
+                        self.note_unread_fields(&decoded).await?;
                         let writes = rejects.writes(job, *decoded, &Retried::new()).await;
                         let admitted = async { job.admit(self.batch(writes?, &offsets, &rejects)).await }.await;
                         *obstacle = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
@@ -220,6 +221,19 @@ impl Session<'_> {
         Batch { writes, offsets: offsets.iter().map(offset).collect() }
     }
 
+    /// Returns once the catalog has the fields that a batch leaves unread. If the table has changed, the next session reads it again.
+    async fn note_unread_fields(&self, Decoded { unread_fields, .. }: &Decoded) -> Result<()> {
+        if unread_fields.is_empty() {
+            return Ok(());
+        }
+        let premises = [Premise::columns, Premise::refreshes].map(|premise| premise(self.table, self.relation));
+        let command = Command::NoteUnreadFields(self.table, unread_fields.clone());
+        match self.job.source_writer.amend(command.bound(Binding::from_iter(premises))).await {
+            Err(error) if error.state == SqlState::CONFLICT => pending().await,
+            noted => noted,
+        }
+    }
+
     /// A decoder for what follows these offsets.
     fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
         let history = History::merged(offsets.values().map(|read| &read.events));
@@ -240,28 +254,32 @@ impl Session<'_> {
 
     /// The stamps of the table's keys, if its partitions are merged.
     fn stamps(&self, snapshot: &dyn Snapshot, offsets: &LastReads) -> Result<Option<Stamps>> {
-        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation)?, offsets));
+        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation, snapshot.catalog())?, offsets));
         snapshot.catalog().stamps_of(self.table).map(stamps).transpose()
     }
 
     /// The rejects of the partitions that have these `offsets`. Those that older options have rejected are decoded again first.
     async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
         let id = self.relation.rejects_id(self.table);
-        let is_history = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
-        let table = RejectsTable { id, settings: &self.settings, is_history };
+        let is_keyless = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
+        let table =
+            RejectsTable { id, settings: &self.settings, is_keyless, has_old_rejects: self.source.has_old_rejects };
         let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
         let mut rejects = Rejects::new(table, self.relation, self.stamps(&*snapshot, offsets)?, followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
         let mut to_retry = Vec::new();
         // An attached table keeps its rejects when its offsets are made void.
         let (is_own, is_attached) = (self.ownership(), self.source.attached.is_some());
-        if !is_history && (is_outdated || !self.relation.key().is_empty() && (is_attached || !offsets.is_empty())) {
+        let is_keyed = !self.relation.key().is_empty();
+        if is_outdated || is_keyed && (is_attached || !offsets.is_empty()) {
             let mut batches = rejects.table.scan(&*snapshot).await?;
             while let Some(mut batch) = batches.try_next().await?.filter(|_| !rejects.is_too_large()) {
                 batch.retain(|reject| offsets.contains_key(&reject.place.0) || is_attached && is_own(reject.place.0));
+                // Later rows may have superseded these unnoticed.
+                batch.retain(|reject| !(is_keyed && reject.is_old));
                 for reject in batch.extract_if(.., |it| is_outdated && rejects.may_retry(it)).collect::<Vec<_>>() {
                     rejects.remember(&reject);
-                    to_retry.push((reject.rejected_at, reject.place, bytes_of(&reject)));
+                    to_retry.push((reject.rejected_at, reject.place, reject.bytes()));
                 }
                 // Not before a retry, whose rows may be older than the rejects that stay, and must not clear them.
                 if !is_outdated {
@@ -283,6 +301,7 @@ impl Session<'_> {
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
             let retried = Retried::from_iter(batch.iter().map(|it| (it.place, it.was_filed)));
             let decoded = self.with_decoder(offsets, |decoder| decode_again(decoder, batch)).await?;
+            self.note_unread_fields(&decoded).await?;
             let writes = rejects.writes(self.job, decoded, &retried).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
         }
@@ -300,7 +319,10 @@ impl Session<'_> {
         loop {
             let offsets = self.offsets(&*self.job.source_writer.snapshot().await?).await?;
             let has_all = ends.iter().all(|(partition, &end)| offsets.get(partition).map_or(0, LastRead::next) >= end);
-            if has_all && offsets.values().all(|read| read.revision == self.settings.revision) {
+            let is_current = |read: &LastRead| {
+                read.revision == self.settings.revision && read.earlier_ends.len() >= self.settings.earlier_starts.len()
+            };
+            if has_all && offsets.values().all(is_current) {
                 return self.set_state(SourceState::Ready).await;
             }
             sleep(CHECK_COPY_EVERY).await;
@@ -340,10 +362,6 @@ impl Session<'_> {
     }
 }
 
-fn bytes_of(reject: &Reject) -> usize {
-    size_of::<Reject>() + reject.key.iter().chain(&reject.message).map(Vec::len).sum::<usize>()
-}
-
 /// Those that are rejected again keep their place in the order.
 fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
@@ -364,8 +382,8 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
         });
     }
     let (mut decoded, times) =
-        (decoder.finish()?, BTreeMap::from_iter(rejects.iter().map(|it| (it.place, it.rejected_at))));
+        (decoder.finish()?, BTreeMap::from_iter(rejects.iter().map(|it| (it.place, (it.rejected_at, it.is_old)))));
     let possible = decoded.incomplete.values_mut().map(|it| &mut it.reject);
-    decoded.rejects.iter_mut().chain(possible).for_each(|it| it.rejected_at = times[&it.place]);
+    decoded.rejects.iter_mut().chain(possible).for_each(|it| (it.rejected_at, it.is_old) = times[&it.place]);
     Ok(decoded)
 }

@@ -38,6 +38,10 @@ pub struct Settings {
     /// What `start_at` has come to, unless that is `earliest`.
     #[serde(default)]
     pub start: Option<Start>,
+    /// For an attached table without a key, the starts that it has had before, oldest first. It has the messages from each up to
+    /// its [end](super::history_token::LastRead::earlier_ends), and must not take them again.
+    #[serde(default)]
+    pub earlier_starts: Vec<Option<Start>>,
     /// Whether `history = 'partial'` was given.
     #[serde(default)]
     pub is_partial: bool,
@@ -75,11 +79,13 @@ impl Start {
         self.time.as_ref().map(|&(ms, _)| ms).or(self.latest_at_ms)
     }
 
-    /// Whether a message lies behind the start only because timestamps are out of order. One that was sent after the start was
-    /// set can't be in any history, and so is never left out.
-    pub fn leaves_out(&self, partition: i32, offset: u64, timestamp_ms: Option<i64>) -> bool {
-        let Some(((since_ms, ends), timestamp_ms)) = self.time.as_ref().zip(timestamp_ms) else { return false };
-        timestamp_ms < *since_ms && ends.get(&partition).is_some_and(|&end| offset < end)
+    /// Whether a message lies behind the start, and not only because timestamps are out of order. One that was sent after the start
+    /// was set can't be in any history, and so is never left out.
+    pub fn covers(&self, partition: i32, offset: u64, timestamp_ms: Option<i64>) -> bool {
+        let is_before = |offsets: &BTreeMap<i32, u64>| offsets.get(&partition).is_some_and(|&other| offset < other);
+        let times = self.time.as_ref().zip(timestamp_ms);
+        !is_before(&self.offsets)
+            && !times.is_some_and(|((since_ms, ends), own_ms)| own_ms < *since_ms && is_before(ends))
     }
 }
 
@@ -147,6 +153,7 @@ impl Settings {
             micros_per_tick: None,
             starts: BTreeMap::new(),
             start: None,
+            earlier_starts: Vec::new(),
             is_partial,
             loss_accepted_at_ms: 0,
             loss_accepted_until: BTreeMap::new(),

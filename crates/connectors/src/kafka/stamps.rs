@@ -40,12 +40,6 @@ pub struct Stamp {
     pub gap: Option<u64>,
 }
 
-impl Stamp {
-    fn as_latest(self, is_whole: bool) -> Option<Latest> {
-        Some(Latest { partition: self.place.0, timestamp_ms: self.timestamp_ms?, lsn: self.lsn, is_whole })
-    }
-}
-
 /// How a message relates to the last one of its key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Arrival {
@@ -107,7 +101,8 @@ impl Stamps {
     /// How a message of the [loaded](Self::load) batch has arrived. One without a timestamp is never late.
     pub fn arrival(&self, key: &[u8], stamp: Stamp) -> Arrival {
         let is_newer = |latest: &&Latest| {
-            latest.partition != stamp.place.0 && stamp.as_latest(true).is_some_and(|own| latest.rank() > own.rank())
+            latest.partition != stamp.place.0
+                && self.as_latest(stamp, true).is_some_and(|own| latest.rank() > own.rank())
         };
         match self.cached(key).filter(is_newer) {
             None => Arrival::InOrder,
@@ -118,7 +113,7 @@ impl Stamps {
 
     /// Makes a message the latest of its key.
     pub fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool) {
-        let Some(own) = stamp.as_latest(is_whole) else { return };
+        let Some(own) = self.as_latest(stamp, is_whole) else { return };
         let higher = self.cached(key).filter(|it| it.partition == own.partition && it.rank() > own.rank());
         let latest = Latest { is_whole, ..*higher.unwrap_or(&own) };
         self.cache(key, latest);
@@ -129,6 +124,14 @@ impl Stamps {
     /// The write of all that has been noted since the last call.
     pub fn put(&mut self) -> Result<Put> {
         self.table.put(self.noted.0.finish().iter().flatten(), &take(&mut self.noted.1))
+    }
+
+    fn as_latest(
+        &self,
+        Stamp { place: (partition, _), timestamp_ms, lsn, .. }: Stamp,
+        is_whole: bool,
+    ) -> Option<Latest> {
+        Some(Latest { partition, timestamp_ms: timestamp_ms?, lsn: if self.table.has_lsn { lsn } else { 0 }, is_whole })
     }
 
     fn cached(&self, key: &[u8]) -> Option<&Latest> {

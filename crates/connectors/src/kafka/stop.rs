@@ -11,11 +11,21 @@ pub const STOP: SqlState = SqlState::new("55S00");
 const READ_AGAIN: &str = "REFRESH TABLE replaces the table's rows with what the topic has now";
 pub const START_ANEW: &str =
     "ALTER TABLE ... SET (start_at = ...) keeps the table's rows, and reads the topic from there";
+const SEND_TOMBSTONES: &str = "Send a tombstone for each row that is gone";
 const ACCEPT_LOSS: &str = "To accept the loss and go on, run ALTER TABLE ... SET (history = 'partial')";
 
 /// What an error says, with the remedy that this source has.
 pub fn reason(error: Error, source: &Source) -> String {
-    if source.attached.is_some() { error.message.replace(READ_AGAIN, START_ANEW) } else { error.message }
+    match source.attached {
+        Some(_) if error.message.contains(ACCEPT_LOSS) => error.message.replace(READ_AGAIN, SEND_TOMBSTONES),
+        Some(_) => error.message.replace(READ_AGAIN, START_ANEW),
+        None => error.message,
+    }
+}
+
+/// Whether an attached table has stopped because its offsets may be those of other messages now.
+pub fn has_lost_its_place(source: &Source) -> bool {
+    source.state.failure().is_some_and(|reason| reason.contains(START_ANEW))
 }
 
 pub fn other_topic(topic: &str, was: &str, is: Option<&str>) -> Error {
@@ -49,13 +59,6 @@ pub fn compacted_unread(producer: &str, gone: Range<u64>, retention_ms: i64) -> 
         "{producer} has no messages at the offsets {first} to {last}, and isn't known to have been read to its end \
          within its delete.retention.ms of {retention_ms}, so compaction may have removed deletions. \
          {READ_AGAIN}. {ACCEPT_LOSS}"
-    ))
-}
-
-pub fn definition_mismatch(producer: &str, offset: u64, reason: &str) -> Error {
-    STOP.error(format!(
-        "it would skip all events from offset {offset} of {producer} on: {reason}. To read on meanwhile, and keep them as \
-         rejects, run ALTER TABLE ... SET (on_error = 'block')"
     ))
 }
 

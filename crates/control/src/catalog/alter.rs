@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use seamline_core::catalog::{ColumnChange, Definition, Relation};
 use seamline_core::source::{Slot, Source, SourceState, rejects_of};
+use seamline_core::unread_fields::UnreadFields;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 /// As many as PostgreSQL allows, which also counts those that have been dropped.
@@ -56,6 +57,11 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
     match change {
         ColumnChange::Add { column, missing, .. } => {
             check_free(&table, &column.name)?;
+            if table.evolution.dropped_names.contains(&column.name) {
+                let mut fields = UnreadFields::default();
+                fields.insert(&column.name, table.columns.len(), table.columns.len());
+                definitions.extend(note_unread_fields(id, &table, &fields));
+            }
             table.add_column(column, missing);
             check_width(&table)?;
         }
@@ -116,15 +122,25 @@ fn check_source_allows(table: &Relation, change: &ColumnChange) -> Result<()> {
     Err(SqlState::NOT_SUPPORTED.error(reason))
 }
 
+/// The definition that adds to the fields that a table has left unread, if it follows a topic.
+pub(super) fn note_unread_fields(id: RelationId, table: &Relation, fields: &UnreadFields) -> Option<Definition> {
+    let mut source = table.source.clone()?;
+    source.unread_fields.as_mut()?.extend(fields, table.columns.len());
+    Some(Definition::SetSource(id, source))
+}
+
 /// The definitions that put the source `new` in the place of `old`.
 pub(super) fn alter_source(
     catalog: &Catalog,
     id: RelationId,
     old: &Source,
-    new: Box<Source>,
+    mut new: Box<Source>,
     slot: Option<Slot>,
 ) -> Result<Vec<Definition>> {
-    if catalog.get(id).and_then(|table| table.source.as_deref()) != Some(old) {
+    let current = catalog.get(id).and_then(|table| table.source.as_deref());
+    // The connector may have added to these meanwhile, and no statement rests on them.
+    new.unread_fields = current.and_then(|source| source.unread_fields.clone());
+    if current != Some(&Source { unread_fields: new.unread_fields.clone(), ..old.clone() }) {
         return Err(SqlState::CONFLICT.error("the table's source has just changed; try again"));
     }
     let mut definitions = Vec::new();
@@ -136,6 +152,7 @@ pub(super) fn alter_source(
         {
             Vec::new()
         } else {
+            new.unread_fields = Some(UnreadFields::default());
             vec![id, new.attached.unwrap_or(rejects_of(id))]
         };
         definitions.extend(emptied.into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));

@@ -131,6 +131,10 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
                 vec![Definition::SetSourceSettings(id, settings), Definition::SetUpstreamTypes(id, types)];
             Ok((if exists { definitions } else { Vec::new() }, Outcome::default()))
         }
+        Command::NoteUnreadFields(id, fields) => {
+            let definition = catalog.get(id).and_then(|table| alter::note_unread_fields(id, table, &fields));
+            Ok((Vec::from_iter(definition), Outcome::default()))
+        }
         Command::Retype(id, column, sql_type) => {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some() && column < table.columns.len());
             Ok((Vec::from_iter(exists.then_some(Definition::Retype(id, column, sql_type))), Outcome::default()))

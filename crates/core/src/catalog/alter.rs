@@ -59,8 +59,15 @@ impl Relation {
         lists.flat_map(|(_, list)| list.split_terminator(',')).map(str::trim).map(position).collect()
     }
 
-    /// Fails if one of the columns at these indices has been dropped in the database that the table follows.
+    /// Fails if one of the columns at these indices doesn't have its source's values.
     pub fn check_followed(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
+        columns
+            .into_iter()
+            .try_for_each(|column| self.check_not_dropped([column]).and_then(|()| self.check_filled(column)))
+    }
+
+    /// Fails if one of the columns at these indices has been dropped in the database that the table follows.
+    pub fn check_not_dropped(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
         let dropped = self.source.as_ref().map(|source| &source.types.dropped_columns);
         let Some(dropped) = dropped.filter(|names| !names.is_empty()) else { return Ok(()) };
         let mut names = columns.into_iter().filter_map(|index| self.columns.get(index)).map(|column| &column.name);

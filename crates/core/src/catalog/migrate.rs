@@ -4,54 +4,28 @@
 //! leader stores the result with its first commit.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use arrow::array::Int64Array;
-use arrow::datatypes::DataType;
-
-use super::{Catalog, Column, Constant, Definition, Noun, Relation, View, ViewState};
+use super::{Catalog, Definition, Noun, Relation, View, ViewState};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
+use crate::unread_fields::UnreadFields;
 use crate::{RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults), (28, add_lsn_to_stamps)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings)];
 
-/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema, and has it go
-/// on storing a value that equals its column's default.
+/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
     let Some(source) = &mut table.source else { return };
     if source.option("format").is_some_and(|format| format.eq_ignore_ascii_case("debezium-json")) {
-        let assumed = [
-            ("time_unit", "us"),
-            ("decimal_mode", "string"),
-            ("binary_mode", "base64"),
-            ("replace_null_with_default", "false"),
-        ];
+        let assumed = [("time_unit", "us"), ("decimal_mode", "string"), ("binary_mode", "base64")];
         for (name, value) in assumed {
             if source.option(name).is_none() {
                 source.options.push((name.into(), value.into()));
             }
         }
-    }
-}
-
-/// Has a keyed Kafka table stay readable beside its rejects, and stay spread over all workers.
-fn declare_kafka_defaults(table: &mut Relation) {
-    let is_keyed = !table.key().is_empty();
-    if let Some(source) = table.source.as_mut().filter(|source| is_keyed && source.connector == "kafka") {
-        let options = [("key_partitioning", "fixed"), ("on_error", "skip")];
-        source.options.extend(options.map(|(name, value)| (name.into(), value.into())));
-    }
-}
-
-/// Gives a table of [stamps](Relation::stamps) the column that breaks ties between change events.
-fn add_lsn_to_stamps(table: &mut Relation) {
-    if table.is_stamps() && table.position("is_whole").is_some() && table.position("lsn").is_none() {
-        let zero = Constant::new(Arc::new(Int64Array::from(vec![0])));
-        table.add_column(Column::plain(("lsn", DataType::Int64, "bigint")), zero);
     }
 }
 
@@ -77,11 +51,33 @@ impl Catalog {
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
+        self.relations.keys().for_each(|&id| catalog.migrate_topic(id));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// If a table has followed a topic since a format before 28, has its new rejects and doubts count as any table's do.
+    fn migrate_topic(&mut self, id: RelationId) {
+        let table = self.relations[&id].clone();
+        let Some(mut source) = table.source.clone().filter(|it| it.slot.is_none() && it.unread_fields.is_none()) else {
+            return;
+        };
+        source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
+        let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
+        source.has_old_rejects =
+            (is_of_first_release || table.key().is_empty()) && !table.has_option("on_error", "block");
+        if is_of_first_release {
+            // Formats 25 to 27 gave it these, which nobody had chosen.
+            let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];
+            source.options.retain(|(name, value)| !assumed.contains(&(name, value)));
+            if let Some(stamps) = (Relation { source: Some(source.clone()), ..Relation::clone(&table) }).stamps() {
+                self.apply(&Definition::Create(*source.late_stamps.insert(self.next_id()), stamps));
+            }
+        }
+        self.apply(&Definition::SetSource(id, source));
     }
 
     /// The views from before there were owners. Any writer's cascade could drop them, so they become that role's.

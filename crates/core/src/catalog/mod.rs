@@ -328,8 +328,10 @@ impl Catalog {
 
     /// The table of a table's [stamps](Relation::stamps), if it has one. The two are created and dropped together.
     pub fn stamps_of(&self, table: RelationId) -> Option<RelationId> {
-        let rejects = self.get(table)?.rejects_id(table);
-        Some(RelationId(rejects.0 + 1)).filter(|&id| self.get(id).is_some_and(|it| it.is_stamps()))
+        let relation = self.get(table)?;
+        let late = relation.source.as_ref()?.late_stamps;
+        Some(late.unwrap_or(RelationId(relation.rejects_id(table).0 + 1)))
+            .filter(|&id| self.get(id).is_some_and(|it| it.is_stamps()))
     }
 
     /// The id that the next relation gets.

@@ -33,7 +33,7 @@ pub struct Column {
 
 impl Column {
     /// One with this name, stored type and SQL type, and nothing else.
-    pub(super) fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
+    fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
         Self { name: name.into(), data_type, sql_type: sql_type.into(), not_null: false, default: None }
     }
 
@@ -339,8 +339,7 @@ impl Relation {
 
     /// Whether it and its views can't be read while its [rejects table](Self::rejects) has rows.
     pub fn is_blocked_by_rejects(&self) -> bool {
-        let is_keyed_topic = self.source.is_some() && !self.key().is_empty();
-        self.follows_database() || is_keyed_topic && !self.has_option("on_error", "skip")
+        self.source.is_some() && !self.has_option("on_error", "skip")
     }
 
     /// Whether it has a source with this option set to this choice.

@@ -42,7 +42,7 @@ pub async fn change_feed(
     let reader = Reader::new(host, caller);
     reader.check(commit, catalog, relation).await?;
     let (arrangement, subject) = (rows_of(relation), catalog.get(relation).expect("just checked"));
-    subject.check_followed(0..subject.columns.len())?;
+    subject.check_not_dropped(0..subject.columns.len())?;
     let owners =
         commit.members.iter().enumerate().filter(|(at, _)| commit.ownership.partitions_of(*at).next().is_some());
     let owners = Vec::from_iter(owners.map(|(_, member)| member.clone()));

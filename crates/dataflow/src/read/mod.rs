@@ -18,6 +18,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
+use seamline_core::source::SINCE_UPGRADE;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, PeerAddress, RelationId, Result, SqlState};
@@ -197,7 +198,7 @@ impl Reader {
         Self { host: host.clone(), caller: caller.clone() }
     }
 
-    /// [`Self::check`] for a read, which also must use no column that upstream has dropped.
+    /// [`Self::check`] for a read, which also must use no column that lacks its source's values.
     pub async fn check_read(&self, commit: &Commit, catalog: &Catalog, read: &Read) -> Result<()> {
         let Read { relation, selection, columns } = read;
         self.check(commit, catalog, *relation).await?;
@@ -253,7 +254,7 @@ impl Reader {
         )))
     }
 
-    /// Fails if this member lists a rejected message, which may have left a row of a keyed table out of date.
+    /// Fails if this member lists a rejected message, for which a row may be missing or out of date.
     async fn check_rejected_messages(
         &self,
         member: &Member,
@@ -261,16 +262,29 @@ impl Reader {
         id: RelationId,
         table: &Relation,
     ) -> Result<()> {
+        let list = catalog.get(table.rejects_id(id)).expect("it goes with its table");
+        let all_block = table.source.as_ref().is_none_or(|source| !source.has_old_rejects);
         let everything = PageRead::first(member, rows_of(table.rejects_id(id)), Selector::default(), vec![0, 1, 2]);
-        let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
-        let [producer, reason] = [0, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
-        let offset = rejects.columns[1].as_primitive::<Int64Type>().value(0);
-        let (name, list) = (&table.name, &catalog.get(table.rejects_id(id)).expect("it goes with its table").name);
-        Err(SqlState::DATA_EXCEPTION.error(format!(
-            "table \"{name}\" may be out of date, as it has rejected the message at offset {offset} of {producer}: {reason}. \
-             It is readable again once \"{list}\" is empty: send the row again, correct the table's options, REFRESH \
-             TABLE, or DELETE the reject. To read it regardless, run ALTER TABLE ... SET (on_error = 'skip')"
-        )))
+        let mut pages = self.pages(member, everything).boxed();
+        while let Some((Changes { columns, .. }, _)) = pages.try_next().await? {
+            let blocks =
+                |&row: &usize| all_block || columns[2].as_string::<i32>().value(row).starts_with(SINCE_UPGRADE);
+            let Some(row) = (0..columns[0].len()).find(blocks) else { continue };
+            let [producer, reason] = [0, 2].map(|column| columns[column].as_string::<i32>().value(row));
+            let offset = columns[1].as_primitive::<Int64Type>().value(row);
+            let mend = if table.key().is_empty() {
+                "correct the table's options or columns, "
+            } else {
+                "send the row again, correct the table's options, "
+            };
+            return Err(SqlState::DATA_EXCEPTION.error(format!(
+                "table \"{}\" may be out of date, as it has rejected the message at offset {offset} of {producer}: {reason}. \
+                 It is readable again once \"{}\" has no such reject: {mend}REFRESH TABLE, or DELETE the reject. To read it \
+                 regardless, run ALTER TABLE ... SET (on_error = 'skip')",
+                table.name, list.name
+            )));
+        }
+        Ok(())
     }
 
     /// A member's selected rows, in batches that aren't empty. A page is asked for only once the last has been taken.

@@ -121,6 +121,7 @@ impl Subscriber {
             let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
         };
         let (epoch, relation, columns) = (snapshot.epoch(), self.relation, self.columns.clone());
+        snapshot.catalog().get(relation).map_or(Ok(()), |it| it.check_followed(columns.iter().copied()))?;
         let change_feed = match self.delivered.take().filter(|it| it.relation != relation) {
             Some(replaced) => replaced
                 .retraction(epoch)

@@ -77,15 +77,16 @@ impl Upstreams {
 
     pub fn create(&self, table: Fed) -> String {
         let (key, brokers) = (if table.is_keyed { "PRIMARY KEY" } else { "" }, &self.brokers);
-        let kafka = |format| {
+        let kafka = |format, on_error| {
             format!(
                 "WITH (connector = 'kafka', brokers = '{brokers}', topic = '{TOPIC}',
-                    format = '{format}', group_id = '{table}')"
+                    format = '{format}', on_error = '{on_error}', group_id = '{table}')"
             )
         };
         let (note, source) = match (table.system, table.is_keyed) {
-            (System::Kafka, true) => ("", kafka("upsert-json")),
-            (System::Kafka, false) => ("", kafka("json")),
+            (System::Kafka, true) => ("", kafka("upsert-json", "block")),
+            // It rejects the topic's tombstones.
+            (System::Kafka, false) => ("", kafka("json", "skip")),
             (System::Postgres, true) => (", note text", self.postgres("keyed")),
             (System::Postgres, false) => ("", self.postgres("every")),
         };

@@ -24,11 +24,6 @@ const OTHER_KEY: &str = "the message's key is not the table's PRIMARY KEY. Creat
     snapshot, and delete these rejects";
 const LOST_COLUMN: &str = "earlier events had it, and this one doesn't";
 
-/// Whether an event was rejected because the table's definition isn't upstream's, so that all later ones will be too.
-pub fn is_definition_mismatch(reason: &str) -> bool {
-    reason.contains(OTHER_KEY) || reason.contains(LOST_COLUMN)
-}
-
 /// A change event, with its message's key.
 pub struct Event<'a, R> {
     /// `c`, `r`, `u`, `d` or `t`.

@@ -1,5 +1,6 @@
 //! Takes a message apart as its table's format says, and turns it into rows.
 
+use seamline_core::unread_fields::UnreadFields;
 use seamline_sql::Target;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,8 @@ pub struct Findings {
     pub lsn: u64,
     /// That of its last row.
     pub expectation: Option<Expectation>,
+    /// Those that haven't been [noted](Interpreter::note_unread_fields).
+    pub unread_fields: UnreadFields,
 }
 
 /// Gives one table's messages their meaning.
@@ -76,6 +79,7 @@ impl Interpreter {
             placeholder: (!target.key().is_empty()).then(|| Placeholder::new(placeholder)),
             is_from_debezium: is_from_debezium || format == Format::Debezium,
             may_be_flattened: format == Format::Upsert,
+            unread_fields: source.and_then(|source| source.unread_fields.clone()).unwrap_or_default(),
             replaces_nulls,
             has_full_identity,
         };
@@ -94,6 +98,14 @@ impl Interpreter {
         &self.events.history
     }
 
+    /// Takes note of the fields that a batch leaves unread. Returns them together, unless none is news.
+    pub fn note_unread_fields(&mut self, found: impl Iterator<Item = UnreadFields>) -> UnreadFields {
+        let Reader { unread_fields: known, columns, .. } = &mut self.parser.reader;
+        let mut all = UnreadFields::default();
+        found.for_each(|fields| _ = all.extend(&fields, columns.all.len()));
+        if known.extend(&all, columns.all.len()) { all } else { UnreadFields::default() }
+    }
+
     /// Whether the last event may be the first half of a change of key.
     pub fn awaits_new_key(&self) -> bool {
         self.events.awaits_new_key()
@@ -109,6 +121,7 @@ impl Interpreter {
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message, findings: &mut Findings) -> Result<Effect, Reason> {
         self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
         let parsed = self.parser.parse(message.key, message.value, &self.events.history.arrays)?;
+        parsed.new_row().into_iter().for_each(|row| findings.unread_fields.clone_from(&row.unread_fields));
         let is_deletion = parsed.new_row().is_none();
         if self.watches_arrays {
             self.events.history.arrays.is_from_debezium |=

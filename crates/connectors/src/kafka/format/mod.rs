@@ -25,7 +25,7 @@ mod value;
 
 pub use self::arrays::{VALUE_HEADER_BYTES, may_be_toasted};
 pub use self::binary::Serialization;
-pub use self::debezium::{Effect, IN_KEY_CHANGE, is_definition_mismatch};
+pub use self::debezium::{Effect, IN_KEY_CHANGE};
 pub use self::expectation::Expectation;
 pub use self::history::History;
 pub use self::interpreter::{Findings, Format, Interpreter};

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use seamline_core::unread_fields::UnreadFields;
 use seamline_sql::Type;
 
 use super::arrays::{ArrayHistory, VALUE_HEADER_BYTES, may_be_toasted};
@@ -52,6 +53,8 @@ impl<'a> Part<'a> {
 /// How one table reads objects.
 pub struct Reader {
     pub columns: Columns,
+    /// Those that the table is known to have.
+    pub unread_fields: UnreadFields,
     /// Whether the messages are change events.
     pub is_debezium: bool,
     /// Whether the format or an option shows that Debezium writes the topic.
@@ -71,13 +74,34 @@ impl Reader {
         let Part { text, schema, .. } = part;
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
         let mut is_from_debezium = self.is_from_debezium || schema.is_flattened || arrays.is_from_debezium;
+        let mut noted_from = 0;
         part.members(|name, value| {
             is_from_debezium |= is_added_by_debezium(name, value);
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
                 unmatched_bytes += value.len();
+                if value != "null" {
+                    noted_from = noted_from.max(self.unread_fields.first_column(name));
+                }
             }
             Ok(())
         })?;
+        let (mut unread_fields, columns) = (UnreadFields::default(), matcher.values.len());
+        if noted_from > 0 {
+            let is_missing = |&column: &usize| {
+                matcher.values[column].is_none()
+                    && !self.columns.key.contains(&column)
+                    && !self.columns.all[column].name.is_empty()
+            };
+            let first_missing = (0..columns).find(is_missing).unwrap_or(columns);
+            if first_missing < noted_from {
+                part.members(|name, value| {
+                    if value != "null" && self.columns.find(name).is_none() {
+                        unread_fields.insert(name, first_missing, columns);
+                    }
+                    Ok(())
+                })?;
+            }
+        }
         let mut values = Vec::with_capacity(matcher.values.len());
         for (column, &value) in matcher.values.iter().enumerate() {
             values.push((self.presence(column, value, schema, arrays), value.unwrap_or_default()));
@@ -102,7 +126,7 @@ impl Reader {
                 other => other,
             };
         }
-        Ok(Object { reader: self, schema, text, values, unmatched_bytes, is_from_debezium })
+        Ok(Object { reader: self, schema, text, values, unmatched_bytes, unread_fields, is_from_debezium })
     }
 
     fn presence(&self, column: usize, value: Option<&str>, schema: &Schema, arrays: &ArrayHistory) -> Presence {
@@ -159,6 +183,8 @@ pub struct Object<'a> {
     /// The text of each column's member.
     values: Vec<(Presence, &'a str)>,
     unmatched_bytes: usize,
+    /// Its fields that have a value and match no column, unless the reader knows them all.
+    pub unread_fields: UnreadFields,
     /// Whether anything shows that Debezium wrote it.
     pub is_from_debezium: bool,
 }

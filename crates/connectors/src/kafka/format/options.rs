@@ -4,13 +4,14 @@
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
+use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_sql::Type;
 
 use super::position::Position;
 use crate::options::{Options, invalid};
 
 /// The names of these options.
-const NAMES: [&str; 11] = [
+const NAMES: [&str; 12] = [
     "time_unit",
     "decimal_mode",
     "binary_mode",
@@ -22,6 +23,7 @@ const NAMES: [&str; 11] = [
     "text_arrays",
     "integer_arrays",
     "truncated_at",
+    PARTIAL_COLUMNS,
 ];
 /// Those that make sense only if Debezium writes the topic.
 const DEBEZIUM_ONLY: [&str; 4] = ["unavailable_value", "replica_identity", "text_arrays", "integer_arrays"];
@@ -94,6 +96,7 @@ impl Declarations {
         if ignored.iter().any(|&column| table.columns[column].not_null) {
             return Err(invalid("the option \"ignored_columns\" names a column that can't be NULL"));
         }
+        items(table, PARTIAL_COLUMNS).try_for_each(|name| column_named(table, PARTIAL_COLUMNS, name).map(drop))?;
         let text_arrays = arrays_named(table, "text_arrays", "text", is_array_of_text)?;
         let is_array_of_integers = |ty: Type| matches!(ty.element(), Some(Type::Int | Type::BigInt));
         let integer_arrays = arrays_named(table, "integer_arrays", "int or bigint", is_array_of_integers)?;

@@ -1,0 +1,87 @@
+//! The fields that a topic's messages have had, and that no column took.
+//!
+//! A column that is added for such a field, or is given it as an alias, is NULL in rows whose messages had a value. So reads of that
+//! column fail until the topic is read again, or the user accepts the NULLs. A connector has a field noted in the catalog before it
+//! writes the row that lacks it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Relation;
+use crate::{Result, SqlState};
+
+/// The option that lists the columns whose NULLs the user has accepted.
+pub const PARTIAL_COLUMNS: &str = "partial_columns";
+/// The most names that are kept. Beyond them, any field may have been unread.
+const MAX_NAMES: usize = 256;
+const MAX_NAME_CHARS: usize = 64;
+/// The name that stands for any field.
+const ANY: &str = "";
+
+/// For each field, by its name in lower case: the index of the first column that some message with it had no field for. A column
+/// before that has had its value under another name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnreadFields(BTreeMap<String, usize>);
+
+impl UnreadFields {
+    /// Those of a table that has read unknown messages into so many columns.
+    pub fn unknown(columns: usize) -> Self {
+        Self([(ANY.into(), columns)].into())
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The index of the first column that would lack values if this field went to it; or `usize::MAX`.
+    pub fn first_column(&self, field: &str) -> usize {
+        let own = self.0.get(field).or_else(|| self.0.get(&folded(field)));
+        own.into_iter().chain(self.0.get(ANY)).copied().min().unwrap_or(usize::MAX)
+    }
+
+    /// Takes note of a field, in a message that had none for the column at this index, when the table had so many `columns`.
+    /// Returns whether that is news.
+    pub fn insert(&mut self, field: &str, column: usize, columns: usize) -> bool {
+        let is_kept = |name: &String| name != ANY && (self.0.len() < MAX_NAMES || self.0.contains_key(name));
+        let (name, column) = Some(folded(field)).filter(is_kept).map_or((ANY.into(), columns), |name| (name, column));
+        let is_news = self.0.get(&name).is_none_or(|&first| column < first);
+        self.0.extend(is_news.then_some((name, column)));
+        is_news
+    }
+
+    /// Adds all of `other`, which were found when the table had so many `columns`. Returns whether any is news.
+    pub fn extend(&mut self, other: &Self, columns: usize) -> bool {
+        other.0.iter().filter(|&(field, &column)| self.insert(field, column, columns)).count() > 0
+    }
+}
+
+fn folded(field: &str) -> String {
+    field.chars().take(MAX_NAME_CHARS).flat_map(char::to_lowercase).collect()
+}
+
+impl Relation {
+    /// Fails if the column at this index lacks values that the table's topic has had.
+    pub(crate) fn check_filled(&self, column: usize) -> Result<()> {
+        let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
+        let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
+        let list = |option| source.option(option).unwrap_or_default().split_terminator(',').map(str::trim);
+        let name = &*own.name;
+        let aliases = list("field_aliases").filter_map(|it| it.rsplit_once('=')).filter(|it| it.0.trim() == name);
+        let mut fields = aliases.map(|it| it.1.trim()).chain([name]);
+        if name.is_empty()
+            || fields.all(|field| unread.first_column(field) > column)
+            || list(PARTIAL_COLUMNS).chain(list("ignored_columns")).any(|accepted| accepted == name)
+        {
+            return Ok(());
+        }
+        let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
+        let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
+        Err(SqlState::NOT_READY.error(format!(
+            "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
+             accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
+            self.name
+        )))
+    }
+}

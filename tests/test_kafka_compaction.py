@@ -1,0 +1,186 @@
+"""Gaps that compaction leaves in a topic: which may have had a tombstone, and which a value that an update omits."""
+
+import re
+import signal
+import subprocess
+import time
+from datetime import UTC, datetime
+
+import pytest
+from confluent_kafka import Producer
+
+from harness import patiently, refused, until
+from harness.debezium import INT, OMITTED, TEXT, Debezium
+from harness.kafka import Tansu, await_offsets, await_state, first_release, mend_markers
+from harness.relay import Relay
+
+HOUR_MS = 3_600_000
+ACCEPT = "ALTER TABLE t SET (history = 'partial')"
+#: A library that shifts a process's wall clock, and may hide its machine's id. Under faketime, Kafka's clients stall.
+OTHER_CLOCK = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += SECONDS;
+    return result;
+}
+int open64(const char *path, int flags, int mode) {
+    if (MOVED && strstr(path, "/boot_id")) path = "/proc/sys/kernel/random/uuid";
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+"""
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=1)
+
+
+class Compacted(Tansu):
+    """Tansu doesn't compact. So a relay gives a batch a negative offset, and clients pass over it."""
+
+    def create(self, retention_ms=24 * HOUR_MS, partitions=1):
+        super().create("t", partitions, {"cleanup.policy": "compact", "delete.retention.ms": str(retention_ms)})
+
+    def send_each(self, *messages, **place):
+        for message in messages:
+            self.send("t", [message], **place)
+
+    def remove(self, offset):
+        batch = re.compile(re.escape(offset.to_bytes(8)) + rb"(?=\0\0..{5}\x02.{40}\0{3}\x01)", re.DOTALL)
+        self.front.change = lambda data: batch.sub(b"\xff" * 7 + b"\xf0", data)
+
+
+@pytest.fixture
+def topic(stack, tmp_path):
+    return stack.enter_context(Compacted(tmp_path, stack.enter_context(Relay())))
+
+
+def attach(cluster, topic, **options):
+    cluster.sql("CREATE TABLE t (id text PRIMARY KEY)", "INSERT INTO t VALUES ('deleted')")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    cluster.sql(f"ALTER TABLE t SET {topic.source('t', format='upsert-json', **options).removeprefix('WITH ')}")
+
+
+def has_stopped(cluster):
+    """Waits until the table has stopped at a gap, or has read the offset 2 behind it."""
+    stopped = "SELECT true FROM seamline.sources WHERE error LIKE '%compaction may have removed deletions%'"
+    query = f"{stopped} UNION SELECT false FROM seamline.source_offsets WHERE last_offset = 2"
+    return until(lambda: patiently(cluster.sql, query), "the table has met the gap")[0][0]
+
+
+@pytest.mark.parametrize("age_hours", [1, 30])
+@pytest.mark.parametrize("start", ["earliest", "0=1", "a time"])
+def test_an_attached_table_stops_if_a_gap_is_older_than_tombstones_get(topic, cluster, start, age_hours):
+    then = int(time.time() * 1000) - age_hours * HOUR_MS
+    topic.create()
+    for step, message in enumerate([("deleted", {}), ("deleted", None), ("kept", {})]):
+        # A broker would find the first message that is left, which Tansu does if the removed one is older.
+        topic.send_each(message, timestamp=then + 2000 * (step // 2))
+    topic.remove(1)
+    attach(cluster, topic, start_at=datetime.fromtimestamp(then / 1000 + 1, UTC) if start == "a time" else start)
+    assert has_stopped(cluster) == (age_hours == 30)
+    cluster.sql(ACCEPT)
+    assert cluster.value("SELECT * FROM v") == 2
+
+
+@pytest.mark.parametrize(
+    "retention_ms, shift_s, has_moved, stops",
+    [
+        (3000, -3, False, True),
+        (3000, -3600, True, True),
+        (HOUR_MS, -3600, False, False),
+        (HOUR_MS, 0, True, False),
+    ],
+)
+def test_a_wrong_clock_hides_no_lost_tombstone(topic, cluster, tmp_path, retention_ms, shift_s, has_moved, stops):
+    topic.create(retention_ms)
+    topic.send_each(("deleted", {}))
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    topic.send_each(("deleted", None), ("kept", {}))
+    topic.remove(1)
+    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
+    subprocess.run([*argv, "-o", tmp_path / "clock.so"], input=OTHER_CLOCK, text=True, check=True)
+    time.sleep(3 * stops)
+    worker.pid = cluster.spawn_node(worker.argv, worker.name, {"LD_PRELOAD": str(tmp_path / "clock.so")}).pid
+    cluster.nodes.append(worker)
+    until(lambda: f" pid={worker.pid} " in (cluster.folder / f"{worker.name}.log").read_text(), "it has its ports")
+    assert has_stopped(cluster) == stops
+
+
+def test_a_partition_that_was_empty_before_an_outage_may_have_lost_another_ones_deletion(topic, cluster):
+    topic.create(2000, partitions=2)
+    topic.send_each(("deleted", {}))
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
+    cluster.kill()
+    topic.send_each(("other", {}), ("deleted", None), ("kept", {}), partition=1)
+    topic.remove(1)
+    time.sleep(2)
+    cluster.start()
+    assert has_stopped(cluster)
+    cluster.sql("REFRESH TABLE t", "SELECT * FROM t")
+
+
+def test_a_table_of_the_first_release_stops_at_a_gap(topic, launch, monkeypatch):
+    topic.create()
+    topic.send_each(("deleted", {}), timestamp=1)
+    with first_release(launch, monkeypatch) as cluster:
+        cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
+        await_offsets(cluster, {"t/0": 0})
+    topic.send_each(("deleted", None), ("kept", {}))
+    topic.remove(1)
+    cluster.start()
+    assert "compaction" in patiently(await_state, cluster, "stopped")
+
+
+def changes(format):
+    events = Debezium(body=TEXT, n=INT, floats={"type": "array", "items": {"type": "double"}})
+    return events.update if format == "debezium-json" else lambda **row: ({"id": row["id"]}, row | {"__op": "u"})
+
+
+@pytest.mark.parametrize("format, partitioning", [("debezium-json", "any"), ("upsert-json", "fixed"), ("json", "any")])
+@pytest.mark.parametrize("column", ["body", "floats"])
+def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format, partitioning, column):
+    """Row 2 has been whole since the gap, and the update of row 3 is too new to have displaced anything."""
+    old, new, omitted = ("old", "new", OMITTED) if column == "body" else ([0.5], [0.25] * 500, None)
+    update, source = changes(format), topic.source("t", format=format, key_partitioning=partitioning)
+
+    def row(id, n, value):
+        return update(id=id, n=n, **{column: value})
+
+    topic.create()
+    topic.send_each(row(1, 1, old), row(3, 1, old))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text, floats float8[]) {source}")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, n, {column} FROM t")
+    cluster.kill()
+    topic.send_each(row(1, 2, new), row(1, 3, omitted), row(2, 1, old), row(2, 2, omitted))
+    topic.remove(2)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 5})
+    topic.send_each(row(3, 2, omitted))
+    await_offsets(cluster, {"t/0": 6})
+    cluster.sql("ALTER TABLE t SET (time_unit = 'ms')")
+    with refused("22000", "behind a gap"):
+        cluster.sql("SELECT * FROM t")
+    topic.send_each(row(1, 3, new))
+    await_offsets(cluster, {"t/0": 7})
+    kept = omitted and old
+    assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, kept), (3, 2, kept)]
+
+
+def test_a_transactions_marker_is_no_gap(stack, cluster, mock):
+    """The mock doesn't show its topics' settings, so they count as compacted."""
+    mend_markers(stack, mock, "t")
+    producer = Producer(mock.settings | {"transactional.id": "p"})
+    producer.init_transactions()
+    for n, body in enumerate(["long", OMITTED, OMITTED]):
+        producer.begin_transaction()
+        producer.produce("t", f'{{"n": {n}, "body": "{body}"}}', "1", partition=0)
+        producer.commit_transaction()
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text) {mock.source('t', format='upsert-json')}")
+    assert cluster.sql("SELECT * FROM t") == [(1, 2, "long")]
