@@ -30,7 +30,7 @@ Memory is the largest worker's peak. In the first design librdkafka held a whole
 200 partitions with such batches now fit a worker of 256 MiB.
 
 A keyed table still reads at the speed of one thread, however many workers there are.
-`key_partitioning = 'fixed'` keeps the old way for topics whose keys never move, and tables from the first release have it, as its manual asked that of them.
+`key_partitioning = 'fixed'` keeps the old way for topics whose keys never move.
 
 Not tried: decoding the merged messages on several threads.
 
@@ -54,7 +54,8 @@ These are development builds, run alternately with 180 to 300 runnable threads o
 
 So they cost up to a quarter more processor time, and about 8.5 bytes for each `int` key, which here is as much as its row. The stamps of deleted and expired rows stay: Kafka puts no limit on how late a message may be.
 
-Where timestamps fall within a partition, the rule can contradict itself. With 100 and then 50 in one partition and 70 in another, each message beats one of the others. Each is compared with the last one applied, so the order of reading decides.
+The first rule compared each message with the last one applied, and so contradicted itself where timestamps fall within a partition: with 100 and then 50 in one and 70 in another, each message beat one of the others.
+A stamp now keeps the key's highest timestamp in its partition, which [is a total order](bugs/kafka-stamps-no-total-order.md).
 
 ## Wrong guesses
 

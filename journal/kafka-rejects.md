@@ -15,7 +15,7 @@ A table that follows PostgreSQL was already unreadable while it had rejects. A k
 | Delete superseded rejects with a `DELETE` | Not built. An epoch may postpone that, so it wouldn't commit with the offsets. |
 | Key the rejects table by partition and offset, and index it by row key in the connector's memory | **Chosen.** It costs nothing while there are no rejects. Each session rebuilds the index by decoding the rejects' keys, so two spellings of a key are one key. |
 
-The index takes about 100 bytes a reject, so a table stops at a sixteenth of `--memory`. A rejects table from the first release has no key and can't be given one, so its table skips rejects as before.
+The index takes about 100 bytes a reject, so a table stops at a sixteenth of `--memory`. A rejects table from the first release has no key and can't be given one, so it is [written anew](bugs/kafka-first-release-defaults.md) whenever a reject goes.
 
 ## After `ALTER TABLE ... SET`
 

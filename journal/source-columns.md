@@ -19,6 +19,6 @@ The first version checked only reads. A subscriber that resumed after `REFRESH T
 
 From PostgreSQL, existing rows must get their values, so the table is copied again, and its views see only the difference. A table without a key is partitioned by all its columns, and so can't get one.
 
-From Kafka, reading again would empty a table whose history may no longer be in the topic. So older rows have NULL. A message that is sent after `ALTER TABLE` has returned must not
+From Kafka, reading again would empty a table whose history may no longer be in the topic. So older rows have NULL, and the column [can't be read](bugs/kafka-added-column-null.md) if their messages had values. A message that is sent after `ALTER TABLE` has returned must not
 meet the old decoder, which hears of a commit a moment late. Waiting for a commit after any DDL would slow every table while views are created. Instead each worker notes the barrier
 that alters a table's columns, and that table's older session admits nothing behind it.
