@@ -279,6 +279,7 @@ def test_a_default_that_may_stand_for_null_is_rejected(cluster, registry, follow
     follow(
         "id int, n numeric",
         [framed(registry, it, {"id": id, "n": Decimal("0.07")}) for id, it in enumerate([plain, connect])],
+        on_error="skip",
     )
     assert len(rows(cluster)) == 1 and "ignore.default.for.nullables" in reasons(cluster)[0]
     cluster.sql("ALTER TABLE t SET (replace_null_with_default = 'false')")

@@ -298,8 +298,9 @@ class Sources:
         upstream.sql(f"CREATE TABLE t {KEYED}", "INSERT INTO t " + ROWS.format(1, 99))
         upstream.sql("CREATE TABLE bag AS TABLE t", "ALTER TABLE bag REPLICA IDENTITY FULL")
         upstream.sql(f"CREATE TABLE fickle {KEYED}")
-        # By default its reject would make the keyed table unreadable, and so keep its views from being checked.
-        self.clauses = [f"{KEYED} {broker.source('rows', on_error='skip')}", f"(k int, g int, x int) {broker.source('rows')}"]
+        # By default its reject would make the tables unreadable, and so would reading it while `x` is renamed.
+        topic = broker.source("rows", on_error="skip", partial_columns="x")
+        self.clauses = [f"{KEYED} {topic}", f"(k int, g int, x int) {topic}"]
         self.clauses += map(upstream.source, ["t", "bag", "fickle"])
 
     def stir(self):

@@ -330,8 +330,26 @@ def test_a_deletion_whose_key_is_made_up_or_shared_leaves_a_reject(upstream, sta
     assert "USING INDEX" in reason
     upstream.sql("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id) DEFERRABLE, REPLICA IDENTITY FULL")
     shift = ["INSERT INTO t VALUES (5, 5), (6, 6)", "UPDATE t SET id = id + 1 WHERE n IN (5, 6)"]
-    [_, reason] = rejects_after(cluster, upstream, *shift)
+    [_, reason, _] = rejects_after(cluster, upstream, *shift)
     assert "DEFERRABLE" in reason
+    replacement = "SET CONSTRAINTS ALL DEFERRED; INSERT INTO t VALUES (7, 70); DELETE FROM t WHERE n = 6"
+    assert rejects_after(cluster, upstream, replacement)[3] == reason
+
+
+@pytest.mark.parametrize("settings", [{}, STRINGS, None], ids=["defaults", "strings", "avro"])
+def test_no_type_makes_an_ordinary_deletion_look_like_another_rows(stack, upstream, start, cluster, settings):
+    """Debezium makes up a value for each column that can't be NULL."""
+    samples = {type: values[0] for type, values in TYPES.items()} | AS_TEXT | {"uuid[]": "ARRAY[gen_random_uuid()]"}
+    theirs = ", ".join(f"c{n} {type} NOT NULL" for n, type in enumerate(samples))
+    ours = ", ".join(f"c{n} {'text' if it in AS_TEXT else it.replace('(3)', '')}" for n, it in enumerate(samples))
+    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t (id int PRIMARY KEY, {theirs})")
+    of_avro, options = in_avro(stack, settings is None)
+    start(f"id int PRIMARY KEY, {ours}", settings or of_avro, **options)
+    insert = f"INSERT INTO t SELECT generate_series(0, 1), {', '.join(samples.values())}"
+    for identity in "DEFAULT", "FULL":
+        upstream.sql(f"ALTER TABLE t REPLICA IDENTITY {identity}", f"{insert}; DELETE FROM t")
+    upstream.sql(insert)
+    await_equal(cluster, upstream, f"id, c{[*samples].index('uuid')}")
 
 
 def test_an_array_of_intervals_which_debezium_leaves_out_is_not_null(upstream, start, cluster):

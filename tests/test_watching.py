@@ -155,7 +155,7 @@ def status_lines(cluster, *flags):
 def test_rejected_messages_show_everywhere_until_they_are_deleted(cluster, page):
     with Mock() as broker:
         broker.create("events", 4)
-        cluster.sql(f"CREATE TABLE feed (n int) {broker.source('events', format='json')}")
+        cluster.sql(f"CREATE TABLE feed (n int) {broker.source('events', format='json', on_error='skip')}")
         broker.send("events", [{"n": "one"}, {"n": 2}, {"n": "three"}], 0)
         page.goto(cluster.workers[0].http)
         expect(page.locator("#health")).to_contain_text('feed: 2 rejected, such as: column "n"')

@@ -40,7 +40,17 @@ const NOT_OF_DECODING: [&str; 10] = [
 ];
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
-pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
+pub async fn define(table: Relation, options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
+    with_source(table, false, options, catalog, vault).await
+}
+
+async fn with_source(
+    mut table: Relation,
+    has_rows: bool,
+    mut options: Options,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Defined> {
     let mut settings = Settings::new(&table.name, &mut options)?;
     let has_secrets = options.has_secrets();
     let mut source = options.into_source(CONNECTOR, vault.seal(&settings, has_secrets)?, None, vault.owner().await?);
@@ -56,7 +66,7 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     let down = |reason: &str| format!("the source is down, and will be tried until it is up: {reason}");
     match bounds {
         Ok(bounds) if bounds.starts.is_empty() => notices.push(down("its topic does not exist")),
-        Ok(bounds) if settings.is_partial => settings.accept_loss(bounds),
+        Ok(bounds) if settings.is_partial && has_rows => settings.accept_loss(bounds),
         Ok(bounds) => settings.starts = bounds.starts,
         Err(error) => notices.push(down(&error.message)),
     }
@@ -78,7 +88,7 @@ pub async fn attach(id: RelationId, options: Options, catalog: &Catalog, vault: 
     if table.noun() != Noun::Table {
         return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table", table.name)));
     }
-    let Defined { relation, notices, .. } = define(Relation::clone(table), options, catalog, vault).await?;
+    let Defined { relation, notices, .. } = with_source(Relation::clone(table), true, options, catalog, vault).await?;
     let source = Box::new(Source { state: SourceState::Ready, ..*relation.source.expect("just defined") });
     let command = Command::AttachSource(id, source).bound(Binding::from_iter([Premise::columns(id, table)]));
     Ok(Altered { command, notices })
@@ -115,9 +125,7 @@ pub async fn alter(
     settings.earlier_starts.clone_from(&before.earlier_starts);
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
-    if accepts_loss {
-        settings.accept_loss(known(bounds.clone())?);
-    }
+    let accepted = accepts_loss.then(|| known(bounds.clone())).transpose()?;
     let changes_format = settings.format != before.format
         || discriminant(&settings.serialization) != discriminant(&before.serialization);
     let start_of = |source: &Source| source.option("start_at").unwrap_or("earliest").trim().to_lowercase();
@@ -159,6 +167,10 @@ pub async fn alter(
             notices.push("rejects from before the upgrade are not decoded again: run REFRESH TABLE".into());
         }
     }
+    // A table that begins anew has lost no tombstone yet.
+    if let Some(bounds) = accepted.filter(|_| old.attached.is_some() || new.refreshes == old.refreshes) {
+        settings.accept_loss(bounds);
+    }
     new.settings = vault.seal(&settings, has_secrets)?;
     Ok(Altered { command: Command::AlterSource { table: id, old, new, slot: None }, notices })
 }
@@ -178,10 +190,8 @@ pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<
 }
 
 async fn read_again(source: &mut Source, settings: &mut Settings, bounds: Result<Bounds>, reason: &str) -> Result<()> {
-    match known(bounds)? {
-        bounds if settings.is_partial => settings.accept_loss(bounds),
-        bounds => (settings.starts, settings.loss_accepted_until) = (bounds.starts, Default::default()),
-    }
+    settings.starts = known(bounds)?.starts;
+    (settings.loss_accepted_until, settings.loss_accepted_at_ms) = Default::default();
     source.refreshes += 1;
     settings.earlier_starts.clear();
     source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };

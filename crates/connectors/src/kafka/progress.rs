@@ -62,8 +62,9 @@ impl<'a> Progress<'a> {
         let is_attached = table.source.as_ref().is_some_and(|source| source.attached.is_some());
         // A tombstone matters only to a row that the table has: from before its topic, or from another partition.
         let unread_complete_at = match read.values().min_by_key(|read| read.complete_at_ms) {
+            _ if is_attached => None,
             Some(oldest) if table.merges_partitions() => oldest.complete_at(),
-            _ => (!is_attached).then(Moment::now),
+            _ => Some(Moment::now()),
         };
         Self {
             brokers,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{Catalog, Definition, Noun, Relation, View, ViewState};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
+use crate::source::Source;
 use crate::unread_fields::UnreadFields;
 use crate::{RelationId, semantics};
 
@@ -42,7 +43,9 @@ impl Catalog {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let unowned = self.unowned(format);
-        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() {
+        let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
+        let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
+        if steps.is_empty() && topics.is_empty() && outdated.is_empty() && unowned.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
@@ -51,7 +54,7 @@ impl Catalog {
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
-        self.relations.keys().for_each(|&id| catalog.migrate_topic(id));
+        topics.into_iter().for_each(|(id, table)| catalog.migrate_topic(id, table));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
@@ -59,12 +62,9 @@ impl Catalog {
         Some(catalog)
     }
 
-    /// If a table has followed a topic since a format before 28, has its new rejects and doubts count as any table's do.
-    fn migrate_topic(&mut self, id: RelationId) {
-        let table = self.relations[&id].clone();
-        let Some(mut source) = table.source.clone().filter(|it| it.slot.is_none() && it.unread_fields.is_none()) else {
-            return;
-        };
+    /// For a table that has followed a topic since a format before 28: has its new rejects and doubts count as any table's do.
+    fn migrate_topic(&mut self, id: RelationId, table: &Relation) {
+        let mut source = table.source.clone().expect("it follows a topic");
         source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
         let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
         source.has_old_rejects =
@@ -73,7 +73,7 @@ impl Catalog {
             // Formats 25 to 27 gave it these, which nobody had chosen.
             let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];
             source.options.retain(|(name, value)| !assumed.contains(&(name, value)));
-            if let Some(stamps) = (Relation { source: Some(source.clone()), ..Relation::clone(&table) }).stamps() {
+            if let Some(stamps) = (Relation { source: Some(source.clone()), ..table.clone() }).stamps() {
                 self.apply(&Definition::Create(*source.late_stamps.insert(self.next_id()), stamps));
             }
         }

@@ -3,36 +3,88 @@
 //! Under `REPLICA IDENTITY USING INDEX`, a deletion has the columns of that index, and Debezium makes up a key of zeros. And under a
 //! `DEFERRABLE` key, two rows may share a key until their transaction ends.
 
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use super::debezium::Event;
+use super::history::History;
 use super::record::{Presence, Reason, Record, set_option};
+
+/// The most keys of one transaction's insertions that are remembered.
+const MAX_INSERTED: usize = 64 << 10;
 
 pub enum Expectation {
     /// Its key is free.
     NoRow,
-    /// The row with its key has these values, by column.
-    Row { values: Vec<(usize, String)>, may_be_absent: bool },
+    /// The row with its key has these values, by column. It `is_new` if this transaction has inserted one.
+    Row { values: Vec<(usize, String)>, may_be_absent: bool, is_new: bool },
+}
+
+/// Finds the expectations of one table's events.
+pub struct Expectations {
+    has_full_identity: bool,
+    /// Whether its options let the table lack rows that upstream has.
+    may_lack_rows: bool,
+    /// The time of the latest commit, and hashes of the keys that were inserted then.
+    inserted: (u64, HashSet<u64>),
+}
+
+impl Expectations {
+    pub fn new(has_full_identity: bool, may_lack_rows: bool) -> Self {
+        Self { has_full_identity, may_lack_rows, inserted: Default::default() }
+    }
+
+    /// That of an event which isn't in the `history` yet. One that may be a repeat has none.
+    pub fn of<R: Record>(&mut self, event: &Event<R>, is_new_key: bool, history: &History) -> Option<Expectation> {
+        let at =
+            event.position.filter(|&at| at.is_exact() && !event.may_be_repeated && !history.has_event_after(at))?;
+        if self.inserted.0 != at.time_ms || self.inserted.1.len() == MAX_INSERTED {
+            self.inserted = (at.time_ms, HashSet::new());
+        }
+        match (event.op, &event.before, &event.after) {
+            ("d", Some(before), _) if !history.is_latest(at) => self.of_deletion(before),
+            ("c", _, Some(after)) => {
+                self.inserted.1.insert(key_hash(after));
+                is_new_key.then_some(Expectation::NoRow)
+            }
+            _ => None,
+        }
+    }
+
+    fn of_deletion(&self, before: &impl Record) -> Option<Expectation> {
+        let key = &before.columns().key;
+        let logged = || before.with(Presence::Value).filter(|&it| !key.contains(&it) && !before.may_be_made_up(it));
+        let made_up = key.iter().filter(|&&column| before.may_be_made_up(column)).count();
+        // Without a schema, a column's default looks like a logged value.
+        let has_other_identity = !self.has_full_identity
+            && match made_up == key.len() {
+                true => logged().next().is_some() || before.unmatched_bytes() > 0,
+                false => made_up > 0 && before.has_schema() && logged().next().is_some(),
+            };
+        let is_new = self.inserted.1.contains(&key_hash(before))
+            && (self.has_full_identity || before.has_schema())
+            && logged().next().is_some();
+        (has_other_identity || is_new).then(|| Expectation::Row {
+            values: logged().filter_map(|it| Some((it, before.text(it).ok()?.into_owned()))).collect(),
+            may_be_absent: self.may_lack_rows,
+            is_new: !has_other_identity,
+        })
+    }
+}
+
+fn key_hash(row: &impl Record) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    row.columns().key.iter().for_each(|&column| row.text(column).ok().hash(&mut hasher));
+    hasher.finish()
 }
 
 impl Expectation {
-    /// That of a deletion, if its key may be made up. A table that lacks a part of its history may lack the row.
-    pub fn of_deletion(before: &impl Record, may_be_absent: bool) -> Option<Self> {
-        let key = &before.columns().key;
-        let made_up = key.iter().filter(|&&column| before.may_be_made_up(column)).count();
-        // Without a schema, a column's default looks like a logged value.
-        if made_up == 0 || made_up < key.len() && !before.has_schema() {
-            return None;
-        }
-        let logged = before.with(Presence::Value).filter(|&it| !key.contains(&it) && !before.may_be_made_up(it));
-        let values = Vec::from_iter(logged.filter_map(|it| Some((it, before.text(it).ok()?.into_owned()))));
-        let may_have_other_identity = !values.is_empty() || made_up == key.len() && before.unmatched_bytes() > 0;
-        may_have_other_identity.then_some(Self::Row { values, may_be_absent })
-    }
-
     /// Why the table is in doubt if this isn't met.
     pub fn reason(&self) -> Reason {
         match self {
-            Self::NoRow => {
+            Self::NoRow | Self::Row { is_new: true, .. } => {
                 "a row has taken a key that another still had, as a DEFERRABLE key allows, so rows may be missing \
-                here. Update the renumbered rows upstream without changing their keys, and delete this reject"
+                here. Update those rows upstream without changing their keys, and delete this reject"
                     .into()
             }
             Self::Row { .. } => format!(

@@ -9,7 +9,7 @@ use super::binary::{self, Buffer, Schemas, Serialization};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
-use super::expectation::Expectation;
+use super::expectation::{Expectation, Expectations};
 use super::history::History;
 use super::json;
 use super::object::{Object, Part, Reader, may_be_large};
@@ -49,8 +49,7 @@ pub struct Interpreter {
     events: Events,
     /// Whether it keeps an [`ArrayHistory`].
     watches_arrays: bool,
-    /// Whether its options let the table lack rows that upstream has.
-    may_lack_rows: bool,
+    expectations: Expectations,
 }
 
 impl Interpreter {
@@ -70,7 +69,8 @@ impl Interpreter {
         let source = target.relation.source.as_ref();
         history.arrays.has_seen_all_rows &= watches_arrays && source.is_none_or(|source| source.attached.is_none());
         let may_lack_rows = target.relation.has_option("history", "partial")
-            || source.is_some_and(|source| source.attached.is_none() && source.option("start_at").is_some());
+            || source.is_some_and(|source| source.attached.is_none() && source.option("start_at").is_some())
+            || target.relation.expiry.is_some();
         let is_in_doubt = |column: &Declared| watches_arrays && !column.has_placeholder && !column.is_ignored;
         history.arrays.retain(|column| columns.get(column).is_some_and(is_in_doubt));
         let reader = Reader {
@@ -86,7 +86,7 @@ impl Interpreter {
         let (schemas, (buffers, envelopes)) = (Schemas::new(serialization, reader.is_debezium), Default::default());
         let parser = Parser { format, reader, schemas, buffers, envelopes };
         let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
-        Ok(Self { parser, events, watches_arrays, may_lack_rows })
+        Ok(Self { parser, events, watches_arrays, expectations: Expectations::new(has_full_identity, may_lack_rows) })
     }
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
@@ -138,15 +138,9 @@ impl Interpreter {
                 let at = event.position.unwrap_or_default();
                 let may_be_repeated = self.events.record_key_change(&event, is_new_key) || message.is_backlog;
                 findings.lsn = at.lsn;
-                if at.is_exact() && !may_be_repeated && !self.events.history.has_event_after(at) {
-                    findings.expectation = match (event.op, &event.before) {
-                        ("d", Some(before)) if !before.has_full_identity() && !self.events.history.is_latest(at) => {
-                            Expectation::of_deletion(before, self.may_lack_rows)
-                        }
-                        _ => is_new_key.then_some(Expectation::NoRow),
-                    };
-                }
-                self.events.apply(&Event { has_old_key, may_be_repeated, ..event }, rows)
+                let event = Event { has_old_key, may_be_repeated, ..event };
+                findings.expectation = self.expectations.of(&event, is_new_key, &self.events.history);
+                self.events.apply(&event, rows)
             }
             Parsed::Tombstone(key) => {
                 key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;

@@ -189,12 +189,6 @@ pub struct Object<'a> {
     pub is_from_debezium: bool,
 }
 
-impl Object<'_> {
-    pub fn has_full_identity(&self) -> bool {
-        self.reader.has_full_identity
-    }
-}
-
 impl Record for Object<'_> {
     fn columns(&self) -> &Columns {
         &self.reader.columns
@@ -260,10 +254,13 @@ impl Record for Object<'_> {
     fn may_be_made_up(&self, column: usize) -> bool {
         let is_zero = |text: Cow<str>| {
             let rest = text.trim_start_matches("1970-01-01").trim_start_matches("\\x");
-            let is_time = rest.contains(':');
-            rest == "false" || rest.chars().all(|it| it == '0' || !it.is_alphanumeric() || is_time && "TZ".contains(it))
+            // Zero is spelt with letters too, as in `P0Y0M0DT0H0M0S`.
+            let has_units = rest.contains('0');
+            rest == "false"
+                || rest.chars().all(|it| it == '0' || !it.is_alphanumeric() || has_units && "PYMDTHSZ".contains(it))
         };
         self.schema.field(column).is_some_and(|it| it.default.as_deref() == Some(self.values[column].1))
+            || self.values[column].1.starts_with('{')
             || self.text(column).is_ok_and(is_zero)
     }
 }

@@ -96,7 +96,6 @@ impl Declarations {
         if ignored.iter().any(|&column| table.columns[column].not_null) {
             return Err(invalid("the option \"ignored_columns\" names a column that can't be NULL"));
         }
-        items(table, PARTIAL_COLUMNS).try_for_each(|name| column_named(table, PARTIAL_COLUMNS, name).map(drop))?;
         let text_arrays = arrays_named(table, "text_arrays", "text", is_array_of_text)?;
         let is_array_of_integers = |ty: Type| matches!(ty.element(), Some(Type::Int | Type::BigInt));
         let integer_arrays = arrays_named(table, "integer_arrays", "int or bigint", is_array_of_integers)?;
