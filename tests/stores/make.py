@@ -29,7 +29,7 @@ def fill(cluster, world):
         cluster.sql(f"SET broadcast_joins = {joins}", f"CREATE MATERIALIZED VIEW {name} AS {query}")
     send_batches(cluster, [1, 2, 3])
     cluster.sql(
-        f"CREATE TABLE from_kafka (n int) {world.broker.source(TOPIC, brokers=world.brokers)}",
+        f"CREATE TABLE from_kafka (n int) {world.broker.source(TOPIC, brokers=world.brokers, on_error='skip')}",
         f"CREATE TABLE from_postgres {world.database.source('followed')}",
         f"CREATE SINK to_postgres FROM sales.totals {world.database.source('totals', primary_key='customer')}",
     )

@@ -25,7 +25,7 @@ fn json(schema: &Schema, value: &[u8]) -> Result<String, String> {
 
 #[test]
 fn a_value_becomes_json() {
-    let after = r#"{"n":0.01,"nulls":[],"map":{},"after":"1969-12-31 23:59:59.999"}"#;
+    let after = r#"{"n":0.01,"nulls":[],"map":{},"after":"1969-12-31 23:59:59.999+00"}"#;
     let expected = format!(r#"{{"n":-0.01,"nulls":[null,null],"map":{{"\"":"x"}},"after":{after}}}"#);
     assert_eq!(json(&Schema::parse([SCHEMA]).unwrap(), VALUE), Ok(expected));
 }

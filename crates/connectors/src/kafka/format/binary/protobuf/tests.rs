@@ -30,7 +30,7 @@ fn json(codec: &mut Codec, value: &[u8]) -> Result<String, String> {
 fn fields_may_come_in_any_order_and_more_than_once() {
     let mut codec = Codec::new(&[SCHEMA.into()]).unwrap();
     let expected = [
-        r#"{"n":-2,"list":["X","X",7],"map":{"false":true},"next":null,"at":"1970-01-01 00:00:01","d":null}"#,
+        r#"{"n":-2,"list":["X","X",7],"map":{"false":true},"next":null,"at":"1970-01-01 00:00:01+00","d":null}"#,
         r#"{"n":0,"list":[],"map":{},"next":{"n":1,"list":[1],"map":{},"next":null,"at":null,"d":null},"at":null,"d":null}"#,
         r#"{"n":0,"list":[],"map":{},"next":null,"at":null,"d":-0.01}"#,
         r#"{"map":{"k":0.0}}"#,
