@@ -91,6 +91,7 @@ impl Rights<'_> {
             | Command::DetachSource(..)
             | Command::AdoptSources
             | Command::SetSourceSettings(..)
+            | Command::NoteUnreadFields(..)
             | Command::SetSourceState(..)
             | Command::Recopy(..)
             | Command::Retype(..)

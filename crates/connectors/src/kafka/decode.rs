@@ -6,16 +6,21 @@ use std::mem::take;
 use std::ops::Range;
 
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
+use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::format::{Effect, History, Interpreter, NullArrays, Reason};
+use super::format::{Effect, Expectation, Findings, History, Interpreter, NullArrays, Reason};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
 use super::reject::{Reject, row_keys};
 use super::settings::Settings;
 use super::stamps::Stamp;
 use crate::rows::Rows;
+
+/// About what the note of a message's unread fields takes.
+const BYTES_PER_UNREAD_FIELDS: usize = 512;
 
 /// The message that a row came from, in case it is rejected after all. A change of key makes two rows of one.
 #[derive(Clone, PartialEq)]
@@ -35,6 +40,10 @@ pub struct Decoded {
     /// In the order of their messages.
     pub rejects: Vec<Reject>,
     pub incomplete: Incomplete,
+    /// What some rows expect of the stored ones with their keys.
+    pub expectations: BTreeMap<usize, Expectation>,
+    /// Those of its rows' messages that the catalog may lack.
+    pub unread_fields: UnreadFields,
 }
 
 pub struct Decoder {
@@ -43,10 +52,13 @@ pub struct Decoder {
     origins: Vec<Origin>,
     /// By row.
     null_arrays: BTreeMap<usize, NullArrays>,
+    expectations: BTreeMap<usize, Expectation>,
     /// Whether the table is to be emptied before these rows.
     truncates: bool,
     raw: Vec<u8>,
     rejected: Vec<(Origin, Reason)>,
+    /// With the number of the message that has them.
+    unread_fields: Vec<(usize, UnreadFields)>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
     numeric_columns: Vec<usize>,
@@ -69,15 +81,21 @@ impl Decoder {
                 target.relation.merges_partitions(),
             )?,
             null_arrays: BTreeMap::new(),
+            expectations: BTreeMap::new(),
             truncates: false,
             rows: Rows::new(target),
             origins: Vec::new(),
             raw: Vec::new(),
             rejected: Vec::new(),
+            unread_fields: Vec::new(),
             messages: 0,
             expanded_bytes: 0,
             row_sizes,
         })
+    }
+
+    pub fn table(&self) -> &Relation {
+        &self.rows.target().relation
     }
 
     /// What is to be committed with the offsets of the messages taken so far.
@@ -93,14 +111,21 @@ impl Decoder {
     /// About how many bytes it holds, or its rows will displace if that is more.
     pub fn bytes(&self) -> usize {
         let held = self.raw.len() + self.rows.bytes() + self.expanded_bytes + self.rejected.len() * size_of::<Reject>();
+        let held = held + self.unread_fields.len() * BYTES_PER_UNREAD_FIELDS;
         held.max(self.row_sizes.displaced_by(self.rows.target().table, self.rows.len()))
     }
 
     pub fn take(&mut self, message: Message) {
-        let Message { partition, offset, timestamp_ms, key, value, .. } = message;
-        let (before, origin) =
-            (self.rows.len(), self.origin(Stamp { place: (partition, offset), timestamp_ms }, [key, value]));
-        match self.interpreter.interpret(&mut self.rows, &message) {
+        let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
+        let (before, mut findings) = (self.rows.len(), Findings::default());
+        let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
+        let Findings { lsn, expectation, unread_fields } = findings;
+        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
+        if effect.is_ok() && self.rows.len() > before {
+            self.unread_fields.extend((!unread_fields.is_empty()).then_some((origin.number, unread_fields)));
+            self.expectations.extend(expectation.map(|it| (self.rows.len() - 1, it)));
+        }
+        match effect {
             Ok(Effect::Rows(null_arrays)) => {
                 if !null_arrays.columns.is_empty() {
                     self.null_arrays.insert(self.rows.len() - 1, null_arrays);
@@ -128,7 +153,7 @@ impl Decoder {
 
     /// Rejects a message that can't be had.
     pub fn pass_over(&mut self, partition: i32, offset: u64, reason: Reason) {
-        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms: None }, [None, None]);
+        let origin = self.origin(Stamp { place: (partition, offset), ..Stamp::default() }, [None, None]);
         self.rejected.push((origin, reason));
     }
 
@@ -154,15 +179,7 @@ impl Decoder {
         let reject = |origin: &Origin, reason| {
             let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
             let rows_before = kept.partition_point(|&row| self.origins[row].number < origin.number);
-            Reject {
-                place: origin.stamp.place,
-                timestamp_ms: origin.stamp.timestamp_ms,
-                reason,
-                key,
-                message,
-                rows_before,
-                ..Reject::default()
-            }
+            Reject { key, message, rows_before, ..Reject::without_message(origin.stamp, reason) }
         };
         let mut incomplete = Incomplete::new();
         let dependent = |&row: &usize| Dependent {
@@ -185,11 +202,23 @@ impl Decoder {
             rejected.push((self.origins[row].clone(), reason));
         }
         rejected.sort_by_key(|(origin, _)| origin.number);
+        let found = take(&mut self.unread_fields).into_iter();
+        let applied = found.filter(|(number, _)| rejected.binary_search_by_key(number, |it| it.0.number).is_err());
+        let unread_fields = self.interpreter.note_unread_fields(applied.map(|(_, fields)| fields));
         let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
         let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
+        let expectations = take(&mut self.expectations).into_iter();
+        let expectations = expectations.filter_map(|(row, it)| Some((kept.binary_search(&row).ok()?, it))).collect();
         self.clear();
         self.find_row_keys(&mut rejects)?;
-        Ok(Decoded { replay: Replay { truncates: take(&mut self.truncates), ..replay }, stamps, rejects, incomplete })
+        Ok(Decoded {
+            replay: Replay { truncates: take(&mut self.truncates), ..replay },
+            stamps,
+            rejects,
+            incomplete,
+            expectations,
+            unread_fields,
+        })
     }
 
     /// Gives each reject the key of the row that it is about, if that can be told. The decoder must be empty.
@@ -221,6 +250,7 @@ impl Decoder {
         self.rows.clear();
         self.origins.clear();
         self.null_arrays.clear();
+        self.expectations.clear();
         self.interpreter.end_batch();
         (self.raw, self.messages, self.expanded_bytes) = Default::default();
     }

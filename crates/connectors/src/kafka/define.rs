@@ -6,10 +6,11 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::source::{Secret, Source, SourceState};
+use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_sql::Type;
 
-use super::brokers::{Bounds, Brokers, Offsets};
+use super::brokers::{Bounds, Brokers};
 use super::format::{Declarations, Format};
 use super::settings::Settings;
 use super::{share, start, stop, thread};
@@ -25,7 +26,7 @@ const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debez
 /// The options that decide what the table's offsets mean, and which worker has each.
 const FIXED: [&str; 2] = ["topic", "key_partitioning"];
 /// How the names of the options begin that have no bearing on how a message is decoded.
-const NOT_OF_DECODING: [&str; 9] = [
+const NOT_OF_DECODING: [&str; 10] = [
     "brokers",
     "group_id",
     "security_protocol",
@@ -35,10 +36,21 @@ const NOT_OF_DECODING: [&str; 9] = [
     "history",
     "topic_identity",
     "on_error",
+    PARTIAL_COLUMNS,
 ];
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
-pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
+pub async fn define(table: Relation, options: Options, catalog: &Catalog, vault: &Vault) -> Result<Defined> {
+    with_source(table, false, options, catalog, vault).await
+}
+
+async fn with_source(
+    mut table: Relation,
+    has_rows: bool,
+    mut options: Options,
+    catalog: &Catalog,
+    vault: &Vault,
+) -> Result<Defined> {
     let mut settings = Settings::new(&table.name, &mut options)?;
     let has_secrets = options.has_secrets();
     let mut source = options.into_source(CONNECTOR, vault.seal(&settings, has_secrets)?, None, vault.owner().await?);
@@ -54,6 +66,7 @@ pub async fn define(mut table: Relation, mut options: Options, catalog: &Catalog
     let down = |reason: &str| format!("the source is down, and will be tried until it is up: {reason}");
     match bounds {
         Ok(bounds) if bounds.starts.is_empty() => notices.push(down("its topic does not exist")),
+        Ok(bounds) if settings.is_partial && has_rows => settings.accept_loss(bounds),
         Ok(bounds) => settings.starts = bounds.starts,
         Err(error) => notices.push(down(&error.message)),
     }
@@ -75,7 +88,7 @@ pub async fn attach(id: RelationId, options: Options, catalog: &Catalog, vault: 
     if table.noun() != Noun::Table {
         return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table", table.name)));
     }
-    let Defined { relation, notices, .. } = define(Relation::clone(table), options, catalog, vault).await?;
+    let Defined { relation, notices, .. } = with_source(Relation::clone(table), true, options, catalog, vault).await?;
     let source = Box::new(Source { state: SourceState::Ready, ..*relation.source.expect("just defined") });
     let command = Command::AttachSource(id, source).bound(Binding::from_iter([Premise::columns(id, table)]));
     Ok(Altered { command, notices })
@@ -108,28 +121,32 @@ pub async fn alter(
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
-    settings.start = before.start;
+    (settings.start, settings.loss_accepted_until) = (before.start, before.loss_accepted_until);
+    settings.earlier_starts.clone_from(&before.earlier_starts);
 
     let (bounds, mut notices) = (probe(&settings).await?, Vec::new());
-    let moves_start = new.option("start_at") != old.option("start_at") || sets_start && table.is_stopped();
-    if moves_start {
-        settings.starts = starts(bounds)?;
-        read_again(&mut new, &mut settings, "its start has changed").await?;
+    let accepted = accepts_loss.then(|| known(bounds.clone())).transpose()?;
+    let changes_format = settings.format != before.format
+        || discriminant(&settings.serialization) != discriminant(&before.serialization);
+    let start_of = |source: &Source| source.option("start_at").unwrap_or("earliest").trim().to_lowercase();
+    if start_of(&new) != start_of(&old) || sets_start && (table.is_stopped() || changes_format) {
+        let earlier = settings.start.take();
+        read_again(&mut new, &mut settings, bounds, "its start has changed").await?;
+        if old.attached.is_some() && table.key().is_empty() && !stop::has_lost_its_place(&old) {
+            // It keeps its rows, and so needs its offsets to tell which messages it has.
+            (new.refreshes, settings.earlier_starts) = (old.refreshes, [before.earlier_starts, vec![earlier]].concat());
+        }
         if !settings.is_partial {
             check_untrimmed(&settings, "also set history = 'partial'")?;
         }
-    } else if settings.format != before.format
-        || discriminant(&settings.serialization) != discriminant(&before.serialization)
-    {
+    } else if changes_format {
         check_not_attached(&old)?;
-        read_again(&mut new, &mut settings, "its format has changed").await?;
-        settings.starts = starts(bounds)?;
+        read_again(&mut new, &mut settings, bounds, "its format has changed").await?;
         if !accepts_loss {
             check_untrimmed(&settings, "also set history = 'partial'; another format has the topic read again")?;
         }
     } else if new.option("truncated_at").is_some_and(|at| Some(at) != old.option("truncated_at")) {
-        read_again(&mut new, &mut settings, "it was truncated upstream").await?;
-        settings.starts = starts(bounds)?;
+        read_again(&mut new, &mut settings, bounds, "it was truncated upstream").await?;
         if !accepts_loss {
             check_untrimmed(
                 &settings,
@@ -137,18 +154,22 @@ pub async fn alter(
             )?;
         }
     } else {
-        if accepts_loss {
-            (settings.starts, settings.loss_accepted_at_ms) = (starts(bounds)?, chrono::Utc::now().timestamp_millis());
-        } else if let Err(error) = bounds {
+        if let Err(error) = bounds {
             notices.push(format!("the source is down with these options: {}", error.message));
         }
         if (sets_decoding || table.is_stopped()) && !table.is_in_first_copy() {
             new.state = SourceState::Recopying { reason: "its options have changed".into(), has_copy: true };
         }
-        if sets_decoding && catalog.get(table.rejects_id(id)).is_some_and(|rejects| rejects.key().is_empty()) {
-            notices
-                .push("the rejects of a table from an older release are not decoded again: run REFRESH TABLE".into());
+        if sets_decoding
+            && !table.key().is_empty()
+            && catalog.get(table.rejects_id(id)).is_some_and(|rejects| rejects.key().is_empty())
+        {
+            notices.push("rejects from before the upgrade are not decoded again: run REFRESH TABLE".into());
         }
+    }
+    // A table that begins anew has lost no tombstone yet.
+    if let Some(bounds) = accepted.filter(|_| old.attached.is_some() || new.refreshes == old.refreshes) {
+        settings.accept_loss(bounds);
     }
     new.settings = vault.seal(&settings, has_secrets)?;
     Ok(Altered { command: Command::AlterSource { table: id, old, new, slot: None }, notices })
@@ -159,8 +180,8 @@ pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<
     let old = table.source.clone().expect("a table with a source");
     let (mut settings, mut new): (Settings, _) = (vault.open(&old.settings)?, old.clone());
     check_not_attached(&old)?;
-    settings.starts = starts(probe(&settings).await?)?;
-    read_again(&mut new, &mut settings, "REFRESH TABLE asked for it").await?;
+    let bounds = probe(&settings).await?;
+    read_again(&mut new, &mut settings, bounds, "REFRESH TABLE asked for it").await?;
     if !settings.is_partial {
         check_untrimmed(&settings, "first run ALTER TABLE ... SET (history = 'partial')")?;
     }
@@ -168,8 +189,11 @@ pub async fn refresh(id: RelationId, table: &Relation, vault: &Vault) -> Result<
     Ok(Command::AlterSource { table: id, old, new, slot: None })
 }
 
-async fn read_again(source: &mut Source, settings: &mut Settings, reason: &str) -> Result<()> {
+async fn read_again(source: &mut Source, settings: &mut Settings, bounds: Result<Bounds>, reason: &str) -> Result<()> {
+    settings.starts = known(bounds)?.starts;
+    (settings.loss_accepted_until, settings.loss_accepted_at_ms) = Default::default();
     source.refreshes += 1;
+    settings.earlier_starts.clear();
     source.state = SourceState::Recopying { reason: reason.into(), has_copy: true };
     start::resolve(source.option("start_at"), settings).await.map(|start| settings.start = start)
 }
@@ -188,8 +212,6 @@ fn check(table: &Relation, settings: &Settings) -> Result<()> {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
-    } else if table.key().is_empty() && table.has_option("on_error", "block") {
-        return Err(invalid("on_error = 'block' needs a PRIMARY KEY"));
     }
     Declarations::of(table).map(drop)
 }
@@ -202,10 +224,10 @@ fn check_untrimmed(settings: &Settings, remedy: &str) -> Result<()> {
     )))
 }
 
-/// Where the partitions begin, for a change that can't be made without knowing.
-fn starts(bounds: Result<Bounds>) -> Result<Offsets> {
-    let starts = bounds.map_err(|error| invalid(format!("the topic can't be read: {}", error.message)))?.starts;
-    if starts.is_empty() { Err(invalid("the topic does not exist")) } else { Ok(starts) }
+/// The partitions' bounds, for a change that can't be made without them.
+fn known(bounds: Result<Bounds>) -> Result<Bounds> {
+    let bounds = bounds.map_err(|error| invalid(format!("the topic can't be read: {}", error.message)))?;
+    if bounds.starts.is_empty() { Err(invalid("the topic does not exist")) } else { Ok(bounds) }
 }
 
 /// Fails if librdkafka refuses the settings. The inner result is the brokers' answer.

@@ -9,39 +9,26 @@ use std::ops::Range;
 use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::plan::Plan;
+use crate::source::Source;
+use crate::unread_fields::UnreadFields;
 use crate::{RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, declare_kafka_defaults), (25, keep_system_columns)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns)];
 
-/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema, and has it go
-/// on storing a value that equals its column's default.
+/// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
     let Some(source) = &mut table.source else { return };
     if source.option("format").is_some_and(|format| format.eq_ignore_ascii_case("debezium-json")) {
-        let assumed = [
-            ("time_unit", "us"),
-            ("decimal_mode", "string"),
-            ("binary_mode", "base64"),
-            ("replace_null_with_default", "false"),
-        ];
+        let assumed = [("time_unit", "us"), ("decimal_mode", "string"), ("binary_mode", "base64")];
         for (name, value) in assumed {
             if source.option(name).is_none() {
                 source.options.push((name.into(), value.into()));
             }
         }
-    }
-}
-
-/// Has a keyed Kafka table stay readable beside its rejects, and stay spread over all workers.
-fn declare_kafka_defaults(table: &mut Relation) {
-    let is_keyed = !table.key().is_empty();
-    if let Some(source) = table.source.as_mut().filter(|source| is_keyed && source.connector == "kafka") {
-        let options = [("key_partitioning", "fixed"), ("on_error", "skip")];
-        source.options.extend(options.map(|(name, value)| (name.into(), value.into())));
     }
 }
 
@@ -82,7 +69,9 @@ impl Catalog {
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let (unowned, shortened) = (self.unowned(format), self.shortened_names());
         let misplanned = Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(it, format)).map(|(id, _)| id));
-        if steps.is_empty() && outdated.is_empty() && unowned.is_empty() && shortened.is_empty() && misplanned.is_empty() {
+        let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
+        let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
+        if steps.is_empty() && topics.is_empty() && outdated.is_empty() && unowned.is_empty() && shortened.is_empty() && misplanned.is_empty() {
             return None;
         }
         let mut catalog = self.clone();
@@ -92,6 +81,7 @@ impl Catalog {
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
+        topics.into_iter().for_each(|(id, table)| catalog.migrate_topic(id, table));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         misplanned.iter().for_each(|&id| catalog.view_mut(id).may_be_misplanned = true);
         // Those that are still needed start again by themselves.
@@ -112,6 +102,24 @@ impl Catalog {
     fn free_name_like(&self, id: RelationId, stem: &str) -> String {
         let mut names = (1..).map(|attempt| name::with_suffix(stem, &format!("_{attempt}_{}", id.0)));
         names.find(|name| self.find(name).is_none()).expect("endless names")
+    }
+
+    /// For a table that has followed a topic since a format before 28: has its new rejects and doubts count as any table's do.
+    fn migrate_topic(&mut self, id: RelationId, table: &Relation) {
+        let mut source = table.source.clone().expect("it follows a topic");
+        source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
+        let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
+        source.has_old_rejects =
+            (is_of_first_release || table.key().is_empty()) && !table.has_option("on_error", "block");
+        if is_of_first_release {
+            // Formats 25 to 27 gave it these, which nobody had chosen.
+            let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];
+            source.options.retain(|(name, value)| !assumed.contains(&(name, value)));
+            if let Some(stamps) = (Relation { source: Some(source.clone()), ..table.clone() }).stamps() {
+                self.apply(&Definition::Create(*source.late_stamps.insert(self.next_id()), stamps));
+            }
+        }
+        self.apply(&Definition::SetSource(id, source));
     }
 
     /// The views from before there were owners. Any writer's cascade could drop them, so they become that role's.

@@ -234,6 +234,7 @@ impl Relation {
             ("partition", DataType::Int32, "integer"),
             ("timestamp_ms", DataType::Int64, "bigint"),
             ("is_whole", DataType::Boolean, "boolean"),
+            ("lsn", DataType::Int64, "bigint"),
         ];
         let kind = Kind::Table { key: vec![0] };
         self.merges_partitions().then(|| Self::new(String::new(), columns.map(Column::plain).into(), kind))
@@ -343,8 +344,7 @@ impl Relation {
 
     /// Whether it and its views can't be read while its [rejects table](Self::rejects) has rows.
     pub fn is_blocked_by_rejects(&self) -> bool {
-        let is_keyed_topic = self.source.is_some() && !self.key().is_empty();
-        self.follows_database() || is_keyed_topic && !self.has_option("on_error", "skip")
+        self.source.is_some() && !self.has_option("on_error", "skip")
     }
 
     /// Whether it has a source with this option set to this choice.

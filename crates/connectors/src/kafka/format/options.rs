@@ -4,13 +4,14 @@
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
+use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_sql::Type;
 
 use super::position::Position;
 use crate::options::{Options, invalid};
 
 /// The names of these options.
-const NAMES: [&str; 11] = [
+const NAMES: [&str; 12] = [
     "time_unit",
     "decimal_mode",
     "binary_mode",
@@ -22,6 +23,7 @@ const NAMES: [&str; 11] = [
     "text_arrays",
     "integer_arrays",
     "truncated_at",
+    PARTIAL_COLUMNS,
 ];
 /// Those that make sense only if Debezium writes the topic.
 const DEBEZIUM_ONLY: [&str; 4] = ["unavailable_value", "replica_identity", "text_arrays", "integer_arrays"];
@@ -155,7 +157,7 @@ impl<T: Clone> List<T> {
 }
 
 /// Whether a column of this type is also how `inet[]`, an array of enums and the like are declared.
-pub fn is_array_of_text(ty: Type) -> bool {
+fn is_array_of_text(ty: Type) -> bool {
     matches!(ty.element(), Some(Type::Text | Type::Varchar(_)))
 }
 

@@ -25,7 +25,7 @@ fn json(schema: &Schema, value: &[u8]) -> Result<String, String> {
 
 #[test]
 fn a_value_becomes_json() {
-    let after = r#"{"n":0.01,"nulls":[],"map":{},"after":"1969-12-31 23:59:59.999"}"#;
+    let after = r#"{"n":0.01,"nulls":[],"map":{},"after":"1969-12-31 23:59:59.999+00"}"#;
     let expected = format!(r#"{{"n":-0.01,"nulls":[null,null],"map":{{"\"":"x"}},"after":{after}}}"#);
     assert_eq!(json(&Schema::parse([SCHEMA]).unwrap(), VALUE), Ok(expected));
 }
@@ -45,7 +45,9 @@ fn any_value_under_any_schema_gives_json_or_a_reason() {
     let target = table("n numeric(9, 2) PRIMARY KEY, l int[], after jsonb");
     let columns = Columns::new(&target, Declarations::of(&target.relation).unwrap().columns);
     for schema in mutants(&[SCHEMA.into()]).filter_map(|text| Schema::parse([str::from_utf8(&text).ok()?]).ok()) {
-        assert!([false, true].iter().all(|&is_event| describe(&schema, is_event, &columns).fields.len() == 3));
+        assert!(
+            [false, true].iter().all(|&is_event| describe(&schema, schema.root, is_event, &columns).fields.len() == 3)
+        );
         drop(json(&schema, VALUE));
     }
 }
