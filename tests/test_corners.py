@@ -164,6 +164,18 @@ def test_the_select_list_fails_on_a_row_that_only_its_own_limit_discards(oracle)
                 assert outcome(connection, read).sqlstate == sqlstate, read
 
 
+@pytest.mark.parametrize("word", ["leading", "trailing", "both"])
+def test_a_name_that_trim_also_uses_keeps_the_from_after_it(oracle, word):
+    oracle.run(f'CREATE TABLE t ("{word}" text)', "CREATE TABLE empty (n int)", "INSERT INTO t VALUES ('x')")
+    for query in [
+        f"SELECT count(*) FROM t WHERE EXISTS (SELECT t.{word} FROM empty)",
+        f"SELECT trim.{word} FROM t AS trim",
+        f"SELECT 1 AS {word} FROM t",
+        f"SELECT trim({word} t.{word} FROM 'xax') AS a, trim({word} FROM ' a ') AS b FROM t",
+    ]:
+        oracle.same_as_read_and_view(query)
+
+
 @known_issue("valid SQL gets an error that is not 0A000")
 @pytest.mark.parametrize(
     "statement, sqlstate",

@@ -192,7 +192,11 @@ impl Adapter {
             (LParen | LBracket, _) => self.open.push(Parenthesis::Other),
             // With a list of arguments, it would forget which end to trim. Without characters before `FROM`, it would fail.
             (Comma, _) => self.trim_as_function(),
-            (Word(word), [.., LEADING | TRAILING | BOTH]) if word.keyword == FROM => return self.trim_as_function(),
+            (Word(word), [TRIM, _, LEADING | TRAILING | BOTH])
+                if word.keyword == FROM && self.last::<2>()[0] == &LParen =>
+            {
+                return self.trim_as_function();
+            }
             (RParen | RBracket, _) => match self.open.pop() {
                 Some(Parenthesis::Ending(tokens)) => self.tokens.extend(tokens),
                 // It would take a subquery at the start of a list for all that follows `IN`.
