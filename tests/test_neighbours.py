@@ -115,6 +115,8 @@ def test_a_topics_values_reach_only_those_who_may_read_them(cluster, mock):
     until(lambda: cluster.sql("SELECT * FROM salaries_rejected"), "the message is rejected")
     with refused("22000", "250000"):
         ana.execute("SELECT * FROM salaries")
+    with refused("22000", "250000"):
+        cluster.sql("SELECT * FROM headcount")
     with pytest.raises(psycopg.DataError) as read:
         bob.execute("SELECT * FROM headcount")
     for error in str(read.value), bob.execute("SELECT error FROM seamline.views").fetchone()[0]:
@@ -148,3 +150,9 @@ def test_one_user_cannot_fill_the_catalog_for_the_others_or_the_admin(cluster):
     with refused("54000"):
         bob.execute("CREATE TABLE bob.u (id int)")
     cluster.sql("REVOKE TEMPORARY ON DATABASE seamline FROM PUBLIC")
+
+
+def test_a_transaction_of_too_many_grants_is_refused(cluster):
+    cluster.sql("; ".join(f"CREATE TABLE t{number} (a int)" for number in range(400)))
+    with refused("54000", "split it"):
+        cluster.sql("GRANT SELECT ON ALL TABLES IN SCHEMA public TO bob;" * 2500)

@@ -132,7 +132,7 @@ def test_a_trigger_finds_its_table_in_a_schema_where_strangers_may_create(small,
 
 @pytest.mark.parametrize("grantee", ["guest", "PUBLIC", "builders"])
 def test_no_other_user_can_have_code_run_through_a_trigger_of_the_receiving_table(small, receiver, grantee):
-    """Not with a right that comes while the sink is connected, nor with one that takes a SET ROLE, nor after losing it."""
+    """Not with a right that comes while the sink is connected, nor with one that takes a SET ROLE."""
     receiver.sql("""CREATE TABLE salaries (n int); CREATE TABLE out (n int);
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM lower('a'::varchar); RETURN NULL; END $$;
         CREATE TRIGGER note AFTER INSERT ON out FOR EACH ROW EXECUTE FUNCTION note()""")
@@ -144,9 +144,6 @@ def test_no_other_user_can_have_code_run_through_a_trigger_of_the_receiving_tabl
         guest.execute(f"""SET ROLE {"builders" if grantee == "builders" else "NONE"};
             CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE plpgsql AS $$ BEGIN GRANT SELECT ON public.salaries TO guest; RETURN ''; END $$""")
         small.sql("INSERT INTO t VALUES (2)")
-        await_equal(small, receiver, "out", "t")
-        receiver.sql(f"REVOKE CREATE ON SCHEMA public FROM {grantee}")
-        small.sql("INSERT INTO t VALUES (3)")
         await_equal(small, receiver, "out", "t")
         assert guest.execute("SELECT has_table_privilege('guest', 'salaries', 'SELECT')").fetchall() == [(False,)]
 

@@ -4,8 +4,8 @@
   CREATE INDEX` showed any table's size.
 - **Found by.** A tester of rights, a model.
 - **Cause.** A table's error was handed on to its views whole, and the other two recorded no need.
-- **Fix.** A view's error names the table and its rejects, and no value. Adding a column to a table with a source takes an admin. That `EXPLAIN` takes
+- **Fix.** Who may not read the table is told of its rejects, and no value. Adding a column to a table with a source takes an admin. That `EXPLAIN` takes
   `SELECT`.
 - **Also checked.** Both the read's error and `seamline.views`; followed databases' tables too.
-- **Cost.** To see the value, read the table.
+- **Cost.** `seamline.views` shows the value to nobody; `seamline.sources` has it.
 - **Tests.** `test_a_topics_values_reach_only_those_who_may_read_them`, `test_a_new_user_may_do_nothing_that_it_was_not_granted`.

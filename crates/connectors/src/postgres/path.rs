@@ -4,8 +4,8 @@
 //!
 //! PostgreSQL prefers the closest overload anywhere on the path, so Seamline's own statements run on [`SAFE_PATH`]. But a
 //! table's triggers, defaults, domains and indexes may name things without a schema, and even planning a `SELECT` looks into
-//! those. So what uses the table runs on the user's path, less the schemas in which a *stranger* may create, or has left a
-//! function or an operator. That is a role that can log in, and can act neither as the user, nor as the owner of the table or of the database.
+//! those. So what uses the table runs on the user's path, less the schemas in which a *stranger* may create: a role that can
+//! log in, and can act neither as the user, nor as the owner of the table or of the database.
 
 use postgres_protocol::escape::escape_literal;
 
@@ -31,12 +31,10 @@ pub fn on_trusted_path(table: &str, sql: &str) -> String {
         "{remember} SELECT WHERE set_config('search_path', array_to_string(ARRAY(
             SELECT quote_ident(nspname)
             FROM unnest(current_setting('seamline.schemas')::name[]) WITH ORDINALITY path(nspname, place)
-                JOIN pg_namespace n USING (nspname)
+                JOIN pg_namespace USING (nspname)
             WHERE NOT EXISTS (
                 SELECT FROM pg_roles r, pg_class t, pg_database d,
-                    (SELECT grantee FROM aclexplode(nspacl) WHERE privilege_type = 'CREATE' UNION SELECT nspowner
-                        UNION SELECT proowner FROM pg_proc WHERE pronamespace = n.oid
-                        UNION SELECT oprowner FROM pg_operator WHERE oprnamespace = n.oid) creators
+                    (SELECT grantee FROM aclexplode(nspacl) WHERE privilege_type = 'CREATE' UNION SELECT nspowner) creators
                 WHERE t.oid = {}::regclass AND datname = current_database() AND rolcanlogin
                     AND CASE grantee WHEN 0 THEN true ELSE pg_has_role(r.oid, grantee, 'MEMBER') END
                     AND NOT (rolname = session_user OR pg_has_role(r.oid, current_user, 'MEMBER')

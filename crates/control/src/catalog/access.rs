@@ -1,10 +1,10 @@
 //! Changes of owners, grants and comments, and those that a new relation starts with.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::access::{AccessChange, Acl, Granted, Named, Principal, Privileges, Securable};
 use seamline_core::catalog::{Definition, Noun, Relation, name};
-use seamline_core::cluster::Outcome;
+use seamline_core::cluster::{Command, Outcome};
 use seamline_core::rights::Rights;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
@@ -13,6 +13,30 @@ use super::{alter, roles};
 
 /// How many objects of one `GRANT` or `REVOKE` are named as having been left as they were.
 const MAX_WARNINGS: usize = 10;
+
+/// How many relations the `ALL TABLES IN SCHEMA` of one transaction may come to. Barriers wait while the leader goes through them.
+const MAX_BREADTH: usize = 1_000_000;
+
+/// Fails if a command would change privileges on more than [`MAX_BREADTH`] relations that it doesn't list.
+pub(super) fn check_breadth(catalog: &Catalog, command: &Command) -> Result<()> {
+    let (mut pending, mut mentions) = (vec![command], BTreeMap::<&str, usize>::new());
+    while let Some(command) = pending.pop() {
+        match command {
+            Command::Bound(_, it) | Command::Fenced(_, it) | Command::AfterWrite(_, _, it) => pending.push(it),
+            Command::Together(commands) => pending.extend(commands),
+            Command::Access(AccessChange::Privileges(Named::RelationsIn(schema), _)) => {
+                *mentions.entry(schema).or_default() += 1
+            }
+            _ => {}
+        }
+    }
+    let breadth = || catalog.iter().filter_map(|(_, it)| mentions.get(name::split(&it.name).0)).sum::<usize>();
+    if mentions.is_empty() || breadth() <= MAX_BREADTH {
+        return Ok(());
+    }
+    Err(SqlState::LIMIT_EXCEEDED
+        .error(format!("a transaction may change privileges on {MAX_BREADTH} relations; split it")))
+}
 
 /// The definition that gives an object this list, unless it has that.
 pub(super) fn set_acl(catalog: &Catalog, object: Securable, acl: Acl) -> Option<Definition> {

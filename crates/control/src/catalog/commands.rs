@@ -35,6 +35,7 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
 /// and don't take it past `max_bytes`.
 pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) -> Result<Decision> {
     command.assign_ids(catalog.next_id());
+    access::check_breadth(catalog, &command)?;
     let is_of_admin = is_of_admin(catalog, &command);
     let (definitions, outcome) = decide(catalog, None, command)?;
     if !definitions.is_empty() {

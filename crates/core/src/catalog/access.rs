@@ -112,8 +112,7 @@ impl Catalog {
         self.comments.range((object.clone(), None)..=(object.clone(), Some(usize::MAX)))
     }
 
-    /// What the readers of a view are told of an `error` of a relation beneath it. They may have no right to a table's rejected
-    /// values, so those are left out.
+    /// An `error` of a relation beneath a view, for those who may read only the view. A table's rejected values are left out.
     pub fn error_for_views(&self, beneath: RelationId, error: Error) -> Error {
         let table = self.get(beneath).filter(|it| it.source.is_some() && error.state == SqlState::DATA_EXCEPTION);
         let Some((table, rejects)) = table.and_then(|it| Some((it, self.get(it.rejects_id(beneath))?))) else {

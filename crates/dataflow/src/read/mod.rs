@@ -221,11 +221,12 @@ impl Reader {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
                 match catalog.get(view).filter(|table| table.source.is_some()) {
-                    Some(table) if table.follows_database() => Box::pin(self.check_rejects(member, view, table)).await,
-                    Some(table) => Box::pin(self.check_rejected_messages(member, catalog, view, table)).await,
-                    None => Box::pin(self.check_errors(member, view)).await,
+                    Some(table) if table.follows_database() => {
+                        Box::pin(self.check_rejects(member, view, table)).await?
+                    }
+                    Some(table) => Box::pin(self.check_rejected_messages(member, catalog, view, table)).await?,
+                    None => Box::pin(self.check_errors(member, view)).await?,
                 }
-                .map_err(|error| if view == relation { error } else { catalog.error_for_views(view, error) })?
             }
         }
         Ok(())

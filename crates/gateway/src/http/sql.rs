@@ -81,6 +81,7 @@ pub(super) async fn run(
     };
     answer.notices.extend(std::iter::from_fn(|| notices.try_recv().ok()).map(|notice| notice.content.message));
     if let Err(error) = outcome {
+        let error = session.censored(error).await;
         answer.notices.extend(session.fail(&error));
         answer.error = Some(error.into());
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_core::access::AccessChange;
+use seamline_core::access::{AccessChange, Privileges, Role};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::Command;
 use seamline_core::login::Actor;
@@ -67,6 +67,25 @@ impl Session {
         }
         self.permit = Some(permit);
         Ok(())
+    }
+
+    /// An `error` as the client may see it. That of a table with rejects quotes a value, and also fails the reads of its views.
+    pub async fn censored(&mut self, error: Error) -> Error {
+        const START: &str = "table \"";
+        if error.state != SqlState::DATA_EXCEPTION || !error.message.starts_with(START) {
+            return error;
+        }
+        let unknown = || error.state.error("a table that the statement reads has rejects");
+        let Ok(latest) = self.cluster.unconfirmed_snapshot().await else { return unknown() };
+        let (catalog, actor) = (latest.catalog(), self.actor());
+        let has = |need| actor.rights(catalog).is_ok_and(|rights| rights.require(&need).is_ok());
+        let is_named = |name: &str| error.message.starts_with(&format!("{START}{name}\" "));
+        match catalog.iter().find(|(_, table)| table.source.is_some() && is_named(&table.name)) {
+            _ if has(Need::Role(Role::Reader)) => error,
+            Some((table, _)) if has(Need::on(table, Privileges::SELECT)) => error,
+            Some((table, _)) => catalog.error_for_views(table, error),
+            None => unknown(),
+        }
     }
 
     /// Fails unless the client may act as the role that it has just set.

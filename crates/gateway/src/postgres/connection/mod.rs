@@ -140,6 +140,7 @@ impl<'a> Connection<'a> {
         self.session.await_client();
         self.send_notices();
         if let Err(Failure::Statement(error, place)) = handled {
+            let error = Box::pin(self.session.censored(error)).await;
             let routine = self.session.routine_of(&error);
             let (state, detail) = (error.state, self.session.fail(&error));
             self.wire.send_error(error, detail, place, routine);
