@@ -26,6 +26,18 @@ class Outcome:
     message: str = field(default="", compare=False)
 
 
+def tags(connection, string):
+    """The tag of each statement of a query string, or the SQLSTATE with which it failed."""
+    try:
+        cursor = connection.execute(string)
+    except psycopg.Error as error:
+        return error.sqlstate
+    found = [cursor.statusmessage]
+    while cursor.nextset():
+        found.append(cursor.statusmessage)
+    return found
+
+
 def outcome(connection, statement, parameters=None, **options):
     try:
         cursor = connection.execute(statement, parameters, **options)

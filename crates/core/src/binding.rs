@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::access::Securable;
+use crate::catalog::name::split;
 use crate::catalog::{Expiry, Relation};
 use crate::login::Actor;
 use crate::rights::Need;
@@ -30,6 +31,10 @@ use crate::{Catalog, RelationId, Result, SqlState};
 pub enum Premise {
     /// No schema has this name.
     NoSchema(String),
+    /// The schema with this name, if any, has just those of these relations that still exist. Schemas have no ids, so this tells them apart.
+    Members(String, Vec<RelationId>),
+    /// The schema with this name has one of these relations, if any still exists. Unlike [`Self::Members`], it may gain others.
+    SameSchema(String, Vec<RelationId>),
     /// This name means no relation but this one, if any.
     NoOtherRelation(String, Option<RelationId>),
     /// In this relation, this name means no column but the one at this index, if any.
@@ -54,6 +59,19 @@ impl Premise {
         Self::Columns(id, digest(relation))
     }
 
+    /// That a schema is the one that has its name now, with no more relations; or that there is still none.
+    pub fn members(catalog: &Catalog, schema: &str) -> Self {
+        match catalog.has_schema(schema) {
+            true => Self::Members(schema.into(), members(catalog, schema).collect()),
+            false => Self::NoSchema(schema.into()),
+        }
+    }
+
+    /// That a schema has not lost its name, as far as its relations show.
+    pub fn same_schema(catalog: &Catalog, schema: &str) -> Self {
+        Self::SameSchema(schema.into(), members(catalog, schema).collect())
+    }
+
     /// That a table's source has not been refreshed since.
     pub fn refreshes(id: RelationId, table: &Relation) -> Self {
         Self::Refreshes(id, table.source.as_ref().map_or(0, |source| source.refreshes))
@@ -65,6 +83,16 @@ impl Premise {
         match self {
             Self::NoSchema(name) => {
                 catalog.has_schema(name).then(|| format!("schema \"{name}\" has just been created"))
+            }
+            Self::Members(name, then) => {
+                let left = BTreeSet::from_iter(then.iter().copied().filter(|&id| catalog.get(id).is_some()));
+                (catalog.has_schema(name) && left != members(catalog, name).collect())
+                    .then(|| format!("schema \"{name}\" has just been replaced, or has gained or lost a relation"))
+            }
+            Self::SameSchema(name, then) => {
+                let mut left = then.iter().filter_map(|&id| catalog.get(id)).peekable();
+                (left.peek().is_some() && left.all(|it| split(&it.name).0 != name))
+                    .then(|| format!("schema \"{name}\" has just been renamed"))
             }
             Self::NoOtherRelation(name, id) => (id.is_none_or(|id| !has_name(id, name))
                 && catalog.find(name).is_some())
@@ -99,19 +127,26 @@ impl Premise {
         }
     }
 
-    fn relation_mut(&mut self) -> Option<&mut RelationId> {
+    fn relations_mut(&mut self) -> &mut [RelationId] {
         match self {
-            Self::NoSchema(_) => None,
-            Self::NoOtherRelation(_, id) => id.as_mut(),
+            Self::NoSchema(_) => &mut [],
+            Self::Members(_, ids) | Self::SameSchema(_, ids) => ids,
+            Self::NoOtherRelation(_, id) => id.as_mut_slice(),
             Self::NoOtherColumn(id, ..)
             | Self::Named(id, _)
             | Self::Columns(id, _)
             | Self::Expiry(id, _)
             | Self::Restarts(id, _)
             | Self::NoSource(id)
-            | Self::Refreshes(id, _) => Some(id),
+            | Self::Refreshes(id, _) => std::slice::from_mut(id),
         }
     }
+}
+
+/// The relations that users have put in a schema.
+fn members(catalog: &Catalog, schema: &str) -> impl Iterator<Item = RelationId> {
+    let is_users = |it: &Relation| it.is_named() && !it.is_staging && !it.is_replacement() && it.index().is_none();
+    catalog.iter().filter(move |(_, it)| is_users(it) && split(&it.name).0 == schema).map(|(id, _)| id)
 }
 
 /// A digest of a relation's version, and of its columns' names and types. The version alone would not do: a block's own
@@ -195,7 +230,7 @@ impl Binding {
     /// Changes the id of each relation that it names.
     pub(crate) fn renumber(&mut self, renumber: impl Fn(&mut RelationId)) {
         let mut premises = Vec::from_iter(std::mem::take(&mut self.premises));
-        premises.iter_mut().filter_map(Premise::relation_mut).for_each(&renumber);
+        premises.iter_mut().flat_map(Premise::relations_mut).for_each(&renumber);
         for (_, need) in &mut self.needs {
             if let Need::Privileges(Securable::Relation(id), _) | Need::Control(id) = need {
                 renumber(id);

@@ -9,7 +9,7 @@ mod row_map;
 mod transaction;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -73,6 +73,11 @@ impl Write {
             Self::Dml(dml) => dml.ticket,
             Self::Transaction(transaction) => transaction.ticket,
         }
+    }
+
+    /// See [`Transaction::bulk_counts`]. Any other write has none.
+    pub fn bulk_counts(&self) -> Arc<Mutex<Vec<u64>>> {
+        if let Self::Transaction(transaction) = self { transaction.bulk_counts.clone() } else { Arc::default() }
     }
 
     /// See [`Self::ticket`].

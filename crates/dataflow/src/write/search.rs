@@ -179,8 +179,9 @@ impl Searches {
         Some(Found { passed: sums.changes().added(), untested: sums.changes().negated().added() })
     }
 
-    /// Takes the searches through an epoch's changes.
+    /// Takes the searches through an epoch's changes. Any write may have had any table's spilled, and no search can follow those.
     pub fn follow(&mut self, host: &Host, barrier: &Barrier, changes: &ByTable) {
+        self.forget_bulk(changes);
         self.0.retain_mut(|search| {
             search.commits_since += u32::from(barrier.commit);
             let is_recent = barrier.at.duration_since(search.awaited_at).is_ok_and(|age| age < KEPT_FOR);

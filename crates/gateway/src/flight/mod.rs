@@ -146,6 +146,9 @@ async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Resul
     login.principal(&catalog)?;
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) = Some(name::split(table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, table));
+    if name::is_temporary(schema) {
+        return Err(invalid("a stream can't write to a temporary table"));
+    }
     let decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
     rights(login, &decoder, false).check_rights(&catalog)?;
     Ok((decoder, producer.clone()))

@@ -3,8 +3,8 @@
 //!
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
 //!
-//! In a string, each takes effect at once, and leaves the changes before it held, so that later statements can read the table.
-//! One that depends on those changes is held with them.
+//! In a string, a new table takes effect at once, and leaves the changes before it held, so that later statements can read it.
+//! One that depends on those changes is held with them. So is any change to an existing source, as that may remove rows.
 
 use std::time::Duration;
 
@@ -15,13 +15,13 @@ use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::source::{Secret, rejects_of};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
 use super::create_view::{CANCEL_TIMEOUT, undone};
 use super::held::Change;
 use super::recovery::persist;
-use super::transaction::unless_refused;
+use super::transaction::{beside_commit, unless_refused};
 use super::{Interrupt, Session};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -74,17 +74,14 @@ impl Session {
 
     /// Waits for the tables whose sources a transaction has just committed, each given by its name and whether it is new.
     pub(super) async fn await_sources(&mut self, tables: Vec<(String, bool)>, interrupt: &Interrupt) -> Result<()> {
-        let committed = |error: Error| {
-            SqlState::OUTCOME_UNKNOWN.error(format!("{}; the transaction's other changes are committed", error.message))
-        };
         for (name, is_new) in tables {
             let latest = interrupt.guard(persist(|| self.cluster.snapshot())).await;
-            let Some(id) = latest.map_err(committed)?.catalog().find(&name).map(|(id, _)| id) else { continue };
+            let Some(id) = latest.map_err(beside_commit)?.catalog().find(&name).map(|(id, _)| id) else { continue };
             let waited = match is_new {
                 true => self.await_creation(id, &name, interrupt).await,
                 false => self.await_change(id, &name, interrupt).await,
             };
-            waited.map_err(committed)?;
+            waited.map_err(beside_commit)?;
         }
         Ok(())
     }
@@ -165,7 +162,7 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<()> {
         let name = &catalog.get(id).expect("bound in this catalog").name;
-        let is_held = self.transaction().held.has_touched_source(catalog, id);
+        let is_held = self.holds_changes();
         match is_held {
             true => self.hold_source(id, command, interrupt).await?,
             false => drop(self.command(command, interrupt).await?),

@@ -35,10 +35,21 @@ impl Session {
             self.transaction().applied -= usize::from(result.is_err());
             return result;
         };
-        match interrupt.guard(self.await_backfill(view, &name)).await {
+        self.await_new_view(view, &name, created.len() > 1, interrupt).await
+    }
+
+    /// Waits for a view that this session has created, and drops it if that is interrupted or the view is refused.
+    pub(super) async fn await_new_view(
+        &mut self,
+        view: RelationId,
+        name: &str,
+        has_displaced: bool,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        match interrupt.guard(self.await_backfill(view, name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
             Err(cause) if UNDOING.contains(&cause.state) => {
-                self.cancel_view(view, &name, cause, created.len() > 1).await.inspect_err(|error| self.uncount(error))
+                self.cancel_view(view, name, cause, has_displaced).await.inspect_err(|error| self.uncount(error))
             }
             result => result,
         }

@@ -76,7 +76,9 @@ impl Session {
 
     /// The same for one that has been answered so before, without planning it again.
     pub(super) async fn look_up_again(&mut self, parsed: &Parsed, parameters: &[Parameter]) -> Result<Option<Rows>> {
-        let reads_latest = self.transaction().held.is_empty() && !self.transaction().reads_one_epoch();
+        let reads_latest = self.transaction().held.is_empty()
+            && !self.transaction().reads_one_epoch()
+            && !self.is_in_isolated_string();
         let Some(key) = key(parsed, parameters).filter(|_| reads_latest) else { return Ok(None) };
         let Some(mut cached @ (Cached::Seen | Cached::Generic(_))) = self.plans.plans.get(&key).cloned() else {
             return Ok(None);

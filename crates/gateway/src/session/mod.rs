@@ -13,6 +13,7 @@ mod effects;
 mod export;
 mod held;
 mod interrupt;
+mod isolation;
 mod load;
 mod lookups;
 mod recount;
@@ -363,8 +364,8 @@ impl Session {
                     let rows = interrupt.guard(compute(move || result(&written))).await?;
                     return Rows::of_write(fields, rows, false).map(Response::Rows);
                 }
-                let is_serializable = self.transaction().is_serializable();
-                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials(), is_serializable);
+                let is_isolated = self.transaction().is_isolated();
+                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials(), is_isolated);
                 let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
                 let rows = Rows::of_write(fields, rows, true)?;
                 return self.write(write, claim, interrupt).await.map(|_| Response::Rows(rows));
@@ -416,7 +417,9 @@ impl Session {
                 drop(snapshot);
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
-            Statement::CreateView(command) if is_in_block => {
+            // A string has committed what precedes a view, but not what precedes an index.
+            Statement::CreateView(command) if is_in_block || !self.transaction().held.is_empty() => {
+                drop(snapshot);
                 interrupt.guard(Box::pin(self.hold_view(command.bound(binding)))).await?;
             }
             Statement::Command(Command::Refresh(view)) if !is_in_block => {
@@ -516,7 +519,9 @@ impl Session {
         let pid = self.registration.pid;
         write.set_ticket(self.transaction().first_epoch.map(|epoch| Ticket(epoch, pid)));
         let (cluster, write) = (self.cluster.clone(), write.bound(self.binding_to([])));
-        let written = self.apply(async move { cluster.write(write).await }, interrupt).await;
+        let command = if let Write::Transaction(transaction) = &write { transaction.command.as_deref() } else { None };
+        let creates_temporary = command.is_some_and(|command| self.temporary.is_created_by(command));
+        let written = self.apply(async move { cluster.write(write).await }, creates_temporary, interrupt).await;
         self.transaction().has_lost_vote = written.is_err();
         written
     }
@@ -725,10 +730,12 @@ impl Session {
     /// Has a command carried out, and returns the relations that it created or dropped.
     async fn command(&mut self, command: Command, interrupt: &Interrupt) -> Result<Vec<RelationId>> {
         let outcome = if let Command::Flush = command {
+            self.transaction().unpin_string();
             interrupt.guard(self.cluster.command(command)).await?
         } else {
             let (cluster, command) = (self.cluster.clone(), self.with_rights(command));
-            self.apply(async move { cluster.command(command).await }, interrupt).await?
+            let creates_temporary = self.temporary.is_created_by(&command);
+            self.apply(async move { cluster.command(command).await }, creates_temporary, interrupt).await?
         };
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(outcome.relations)
@@ -740,8 +747,14 @@ impl Session {
     }
 
     /// Makes a change. Once sent it can't be called back, so an interrupt leaves its outcome unknown.
-    async fn apply<T>(&mut self, change: impl Future<Output = Result<T>>, interrupt: &Interrupt) -> Result<T> {
+    async fn apply<T>(
+        &mut self,
+        change: impl Future<Output = Result<T>>,
+        creates_temporary: bool,
+        interrupt: &Interrupt,
+    ) -> Result<T> {
         self.recent = None;
+        self.transaction().unpin_string();
         // Until then, an interrupt is in time.
         interrupt.guard(async { Ok(()) }).await?;
         self.registration.note_change(true);
@@ -755,6 +768,9 @@ impl Session {
                 Err(SqlState::OUTCOME_UNKNOWN.error(message))
             }
         };
+        if creates_temporary && result.is_ok() {
+            self.temporary.note_commit();
+        }
         let in_block = self.block() == Block::Open;
         // Outside a block, the error itself says that the outcome is unknown; inside, the rollback must too.
         if result.as_ref().err().is_none_or(|error| in_block && error.state == SqlState::OUTCOME_UNKNOWN) {

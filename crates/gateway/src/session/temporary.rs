@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::catalog::name::{TEMPORARY, is_temporary};
+use seamline_core::catalog::name::{TEMPORARY, is_temporary, split};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::{Catalog, Result, SqlState};
 
@@ -34,6 +34,20 @@ impl TemporarySchema {
         if schema == self.name && !std::mem::replace(&mut self.may_exist, true) {
             tokio::spawn(sweep(self.cluster.clone()));
         }
+    }
+
+    /// Whether a `command` creates a relation in it.
+    pub fn is_created_by(&self, command: &Command) -> bool {
+        match command.inner() {
+            Command::Create { relation, .. } => split(&relation.name).0 == self.name,
+            Command::Together(commands) => self.may_exist && commands.iter().any(|it| self.is_created_by(it)),
+            _ => false,
+        }
+    }
+
+    /// Must be called once such a command is committed. It may be swept before any statement has seen it.
+    pub fn note_commit(&mut self) {
+        self.has_existed = true;
     }
 
     /// Fails if it has been swept from the `committed` catalog, as its tables' names might now mean others.

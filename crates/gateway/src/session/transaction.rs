@@ -69,6 +69,7 @@ pub struct Savepoint {
 /// How a transaction stood when it held no changes.
 pub struct Restart {
     pub block: Block,
+    is_pinned: bool,
     applied: usize,
     read_only: bool,
     settings: Arc<Settings>,
@@ -104,9 +105,20 @@ impl Transaction {
         *self.now.get_or_insert_with(|| self.started_at.max(snapshot.confirmed_time() - self.began.elapsed()))
     }
 
-    /// Whether all its statements read one commit.
+    /// Whether all its statements read one commit. For a string, see [`super::isolation`].
     pub fn reads_one_epoch(&self) -> bool {
-        self.block == Block::Open && (self.read_only || self.is_isolated())
+        match self.block {
+            Block::Open => self.read_only || self.is_isolated(),
+            Block::Outside => self.pin.is_some(),
+            Block::Failed => false,
+        }
+    }
+
+    /// Lets go of a string's epoch at a commit, after which its statements are a transaction of their own.
+    pub fn unpin_string(&mut self) {
+        if self.block == Block::Outside {
+            self.pin = None;
+        }
     }
 
     /// The settings that show its mode, by name. A block that only reads gets a higher level than it may have asked for.
@@ -115,10 +127,7 @@ impl Transaction {
         BTreeMap::from([("transaction_isolation", isolation), ("transaction_read_only", on_or_off(self.read_only))])
     }
 
-    pub fn is_serializable(&self) -> bool {
-        self.isolation == "serializable"
-    }
-
+    /// Whether it must be serializable. The two higher levels are treated alike.
     pub fn is_isolated(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
     }
@@ -150,7 +159,17 @@ impl Transaction {
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
-        self.savepoint(name).map(|place| self.savepoints.truncate(place))
+        let place = self.savepoint(name)?;
+        self.restore_read_only(self.savepoints[place].read_only);
+        self.savepoints.truncate(place);
+        Ok(())
+    }
+
+    fn restore_read_only(&mut self, read_only: bool) {
+        self.read_only = read_only;
+        if !self.reads_one_epoch() {
+            self.pin = None;
+        }
     }
 
     /// Returns the settings as they were then.
@@ -161,17 +180,17 @@ impl Transaction {
             return Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}")));
         }
         self.held.roll_back_to(savepoint.number);
-        (self.block, self.read_only) = (Block::Open, savepoint.read_only);
-        if !self.reads_one_epoch() {
-            self.pin = None;
-        }
-        Ok(savepoint.settings.clone())
+        let settings = savepoint.settings.clone();
+        self.block = Block::Open;
+        self.restore_read_only(savepoint.read_only);
+        Ok(settings)
     }
 
     /// How it stands, unless it holds changes.
     pub fn restart_point(&self, settings: Arc<Settings>) -> Option<Restart> {
         self.held.is_empty().then_some(Restart {
             block: self.block,
+            is_pinned: self.pin.is_some(),
             applied: self.applied,
             read_only: self.read_only,
             settings,
@@ -181,7 +200,8 @@ impl Transaction {
     /// Goes back to `start`, and returns the settings as they were then; unless it has committed something since.
     pub fn restart(&mut self, start: &Restart) -> Option<Arc<Settings>> {
         (self.applied == start.applied).then(|| {
-            (self.block, self.read_only, self.held, self.pin) = (start.block, start.read_only, Held::default(), None);
+            (self.block, self.read_only, self.held) = (start.block, start.read_only, Held::default());
+            self.pin.take_if(|_| !start.is_pinned);
             (self.restarts, self.attempt_began, self.has_lost_vote) = (self.restarts + 1, Instant::now(), false);
             start.settings.clone()
         })
@@ -199,7 +219,7 @@ impl Transaction {
             return Err(READ_ONLY_TRANSACTION.error(format!("cannot execute {tag} in a read-only transaction")));
         }
         let is_of_rows = matches!(statement, Statement::Mutation(_) | Statement::Returning(_));
-        if self.reads_one_epoch() || self.is_isolated() && is_of_rows && !statement.relations().is_empty() {
+        if self.is_isolated() && (self.block == Block::Open || is_of_rows && !statement.relations().is_empty()) {
             let reason = "a write can't be isolated with the reads before it";
             let message = format!("cannot execute {tag} in a REPEATABLE READ or SERIALIZABLE transaction: {reason}");
             return Err(SqlState::NOT_SUPPORTED.error(message));
@@ -263,6 +283,11 @@ pub fn too_old() -> Error {
 /// What an error becomes once its statement's change is committed, since all codes but one say that nothing happened.
 pub fn after_commit(error: Error) -> Error {
     SqlState::OUTCOME_UNKNOWN.error(format!("{}; but the statement's change has been committed", error.message))
+}
+
+/// The same for a wait that follows the commit of a whole transaction.
+pub fn beside_commit(error: Error) -> Error {
+    SqlState::OUTCOME_UNKNOWN.error(format!("{}; the transaction's other changes are committed", error.message))
 }
 
 /// The same for a wait for a rebuild that is committed. One that has failed gives its own reason.

@@ -45,7 +45,8 @@ pub(super) struct WorkerAssignment {
     pub(super) arrivals: [Arrivals; 2],
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
-    /// That of the last epoch, once a stream has opened here or an epoch has changed it. No commit has a later one.
+    /// That of the latest epoch to have begun, once a stream has opened here or an epoch has changed it. No commit has a later one.
+    /// It stays locked from a batch's check until its admission.
     pub(super) catalog: Mutex<Option<Arc<Catalog>>>,
     /// Bounded by the leader, which has one epoch in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
@@ -194,6 +195,11 @@ impl WorkerAssignment {
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
+            if !barrier.definitions.is_empty() {
+                let mut catalog = dataflow.catalog().clone();
+                barrier.definitions.iter().for_each(|definition| catalog.apply(definition));
+                self.inbox.note_catalog(self.catalog.lock().insert(Arc::new(catalog)));
+            }
             let own = barrier.prepared.filter(|(worker, _)| *worker == self.me);
             let prepared = own.and_then(|(_, number)| self.prepared.take(number));
             let has_prepared = prepared.is_some();
@@ -222,9 +228,6 @@ impl WorkerAssignment {
             sealed.report.producer_count = if barrier.data_epoch { self.producers.take_active_count() } else { 0 };
             sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());
-            if !barrier.definitions.is_empty() {
-                *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));
-            }
             if self.me == 0 && barrier.data_epoch {
                 self.leader.report(Progress::Paced(dataflow.pace()));
             }

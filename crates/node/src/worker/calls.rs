@@ -58,7 +58,8 @@ enum Call {
 enum Passed {
     /// There is capacity for it. Answered with `true`, as its client is still waiting.
     IsItWanted,
-    Done(Result<u64>),
+    /// With the count of each of its bulk statements.
+    Done(Result<u64>, Vec<u64>),
 }
 
 /// Asks whether a write that was passed on is still wanted, and returns the commits before that. While it was on its way
@@ -187,7 +188,11 @@ impl Shared {
                 Call::Sessions => sender.send(&Result::<_>::Ok(self.own_sessions())).await,
                 Call::Signal(pid, signal) => sender.send(&Result::<_>::Ok(self.signal_own_session(pid, signal))).await,
                 Call::OnDisk(extents) => sender.send(&Result::<_>::Ok(self.host.store.on_disk(&extents).await)).await,
-                Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
+                Call::Write(write) => {
+                    let (counts, outcome) = (write.bulk_counts(), self.write(write, Some(&mut link)).await);
+                    let counts = counts.lock().expect("never poisoned").clone();
+                    sender.send(&Passed::Done(outcome, counts)).await
+                }
                 Call::Task(task) => tokio::select! {
                     biased;
                     () = sender.broken() => return Ok(()),
@@ -226,16 +231,18 @@ impl Shared {
             Ok(()) => self.link_to_a_member().await?,
             Err(why) => timeout(LINK_TIMEOUT_IF_LEFT_OUT, self.link_to_a_member()).await.map_err(|_| why)??,
         };
+        let bulk_counts = write.bulk_counts();
         link.sender.send(&Call::Write(write)).await?;
         let mut answer = link.receiver.recv().await?;
         if let Passed::IsItWanted = answer {
             link.sender.send(&true).await?;
             answer = link.receiver.recv().await.unwrap_or(answer);
         }
-        let Passed::Done(outcome) = answer else {
+        let Passed::Done(outcome, counts) = answer else {
             return Err(SqlState::OUTCOME_UNKNOWN.error("the worker that took the write was lost before it answered"));
         };
         self.calls.put_back(&address, link);
+        *bulk_counts.lock().expect("never poisoned") = counts;
         outcome
     }
 

@@ -20,9 +20,10 @@ use arrow::array::RecordBatch;
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
+use seamline_core::binding::Binding;
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
-use seamline_core::{Barrier, EPOCH_DEADLINE, Epoch, EpochReport, RelationId, Result, SqlState, batches};
+use seamline_core::{Barrier, Catalog, EPOCH_DEADLINE, Epoch, EpochReport, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Host, Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -103,6 +104,9 @@ struct Admitted {
     /// For each writer that is a stream, its table.
     streams: Vec<Option<RelationId>>,
     offsets: BTreeMap<Key, Offset>,
+    /// What the producers' batches took for granted, and whether any of that has ceased to hold.
+    bindings: Vec<Binding>,
+    is_outdated: bool,
     is_awaited: bool,
     is_hurried: bool,
 }
@@ -114,6 +118,7 @@ impl Admitted {
         if paused.is_empty() {
             return all;
         }
+        self.bindings = all.bindings;
         self.offsets.extend(all.offsets.extract_if(.., |(table, _), _| paused.contains(table)));
         let (mut taken, mut writes) = (Self { offsets: all.offsets, ..Self::default() }, all.writes.into_iter());
         for ((writer, permit), stream) in all.writers.into_iter().zip(all.permits).zip(all.streams) {
@@ -123,6 +128,7 @@ impl Admitted {
             to.permits.push(permit);
             to.streams.push(stream);
         }
+        self.is_outdated = all.is_outdated;
         taken
     }
 }
@@ -232,14 +238,30 @@ impl Inbox {
         }
     }
 
-    /// The receipt has the outcome of the batch's first write.
-    pub(super) fn admit_batch(&self, capacity: CapacityPermit, Batch { writes, offsets }: Batch) -> Pending {
+    /// Must be called with each new catalog, before its epoch is taken. A batch can't be refused once it has its offset. So if its
+    /// binding no longer holds, it goes into the commit that has the change, and counts as before that.
+    pub(super) fn note_catalog(&self, catalog: &Catalog) {
+        if let Some(State { next, .. }) = &mut *self.state.lock() {
+            next.is_outdated |= next.bindings.iter().any(|binding| binding.check(catalog).is_err());
+        }
+    }
+
+    /// The receipt has the outcome of the batch's first write. Its `binding` must hold in the [latest catalog](Self::note_catalog).
+    pub(super) fn admit_batch(
+        &self,
+        capacity: CapacityPermit,
+        Batch { writes, offsets }: Batch,
+        binding: Binding,
+    ) -> Pending {
         self.inflow.admit(&capacity.rows.rows);
         let table = offsets.first().map(|&(table, ..)| table);
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
         self.admit(&mut self.state.lock(), capacity, writes, |next, _| {
             next.streams.push(table);
             next.offsets.extend(offsets);
+            if next.bindings.last() != Some(&binding) {
+                next.bindings.push(binding);
+            }
         })
     }
 
@@ -278,9 +300,10 @@ impl Inbox {
         if barrier.data_epoch {
             state.held_back = self.inflow.begin_data_epoch();
         }
-        let is_due = barrier.data_epoch || state.next.is_awaited && barrier.prepared.is_none();
+        let is_last_chance = barrier.commit && state.next.is_outdated;
+        let is_due = barrier.data_epoch || is_last_chance || state.next.is_awaited && barrier.prepared.is_none();
         let has_room = self.free_capacity.available_permits() > self.capacity / 2 && self.calls.load(Relaxed) == 0;
-        let paused = if has_room { paused } else { &[] };
+        let paused = if has_room && !is_last_chance { paused } else { &[] };
         let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { state.next.take_except(paused) } else { Admitted::default() };
         state.taken_rows.clear();

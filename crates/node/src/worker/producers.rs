@@ -17,12 +17,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use seamline_control::message::Progress;
+use seamline_core::binding::Binding;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Write};
-use seamline_core::{Epoch, Error, Generation, Ownership, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -247,16 +248,15 @@ impl Producer for AtHome {
 impl AtHome {
     async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         let StreamBatch { mut put, digest } = batch;
-        // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
-        let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
-        std::mem::take(&mut put.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
+        let binding = std::mem::take(&mut put.binding);
+        drop(self.check(&binding)?);
         // Only this stream can move it, until it is fenced.
         let next = self.own_offset(&mut self.assignment.producers.positions.lock())?.last + 1;
         if offset == next {
             if self.assignment.terms.suspects_damage {
                 self.snapshots.try_put(&put).await?;
             }
-            return self.admit(put, Some(digest)).await;
+            return self.admit(put, binding, Some(digest)).await;
         }
         let fault = if !(1..next).contains(&offset) {
             "a gap"
@@ -266,10 +266,17 @@ impl AtHome {
             "other rows have been applied under this offset"
         } else {
             // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
-            return self.admit(Put::new(put.table, put.rows.slice(0, 0)), None).await;
+            return self.admit(Put::new(put.table, put.rows.slice(0, 0)), binding, None).await;
         };
         let reason = format!("{fault}: producer \"{}\" sent offset {offset}, but its next is {next}", self.key.1);
         Err(SqlState::INVALID_ARGUMENT.error(reason))
+    }
+
+    /// Has a batch bound again unless its `binding` holds. The catalog stays as it is until the guard is dropped.
+    fn check(&self, binding: &Binding) -> Result<MutexGuard<'_, Option<Arc<Catalog>>>> {
+        let catalog = self.assignment.catalog.lock();
+        let checked = binding.check(catalog.as_ref().expect("an open stream has set it"));
+        checked.map(|()| catalog).map_err(|error| SqlState::POSTPONED.error(error.message))
     }
 
     /// Gets the page of an offset that has been admitted, which may take a commit. False if it has been overwritten.
@@ -302,16 +309,19 @@ impl AtHome {
     }
 
     /// Admits the next batch, which has this `digest`; or without one, a repeat.
-    async fn admit(&self, put: Put, digest: Option<Digest>) -> Result<Acknowledgement> {
+    async fn admit(&self, put: Put, binding: Binding, digest: Option<Digest>) -> Result<Acknowledgement> {
         let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
         let mut writes = vec![Write::Put(put)];
         let capacity = assignment.inbox.capacity_for(&writes).await?;
 
+        // The wait may have been long.
+        let catalog = self.check(&binding)?;
         let mut positions = assignment.producers.positions.lock();
         let offset = self.own_offset(&mut positions)?;
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
-        let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets });
+        let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets }, binding);
+        drop(catalog);
         if positions.get_mut(&self.key).is_some_and(|position| position.has_sent.replace(true).is_none()) {
             assignment.leader.report(Progress::ProducerResumed);
         }

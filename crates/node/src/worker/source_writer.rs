@@ -92,7 +92,7 @@ impl SourceWriter for AssignedWriter {
         }
         let assignment = self.assignment.clone();
         let capacity = assignment.inbox.capacity_for(&batch.writes).await?;
-        let pending = assignment.inbox.admit_batch(capacity, batch);
+        let pending = assignment.inbox.admit_batch(capacity, batch, Default::default());
         Ok(Box::pin(async move {
             let (_, epoch) = pending.receipt().await?;
             if assignment.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }

@@ -267,7 +267,10 @@ impl<'a> Binder<'a> {
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         Ok(match syntax {
             Syntax::Control(_) => return Err(SqlState::INTERNAL.error("this statement is for the session")),
-            Syntax::Command(command) => Statement::Command(Command::clone(command)),
+            Syntax::Command(command) => {
+                self.note_schemas(command);
+                Statement::Command(Command::clone(command))
+            }
             Syntax::Query(query) => {
                 self.now = self.context.epoch_time;
                 self.outermost_select = query.body.as_select().map(|select| select.select_token.0.span.start);

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{PUBLIC, TEMPORARY, is_temporary, qualify};
 use seamline_core::catalog::{Noun, Relation};
+use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result, SqlState};
 
@@ -116,6 +117,17 @@ impl<'a> Binder<'a> {
     pub(super) fn note_column(&self, relation: &str, column: &str) {
         if let Some((id, relation)) = self.find(relation) {
             self.assume(Premise::NoOtherColumn(id, column.into(), relation.position(column)));
+        }
+    }
+
+    /// Takes for granted that the schemas that a command drops or renames stay as they are.
+    pub(super) fn note_schemas(&self, command: &Command) {
+        match command {
+            Command::Together(commands) => commands.iter().for_each(|command| self.note_schemas(command)),
+            Command::DropSchema { name, .. } | Command::RenameSchema { name, .. } => {
+                self.assume(Premise::members(self.context.catalog, name));
+            }
+            _ => {}
         }
     }
 

@@ -8,7 +8,7 @@
 //! that committed rows, the statement's own or its transaction's have are skipped. For rows that come later, the write says
 //! which of its keys are [generated](Put::generated), and does nothing unless they are free when it takes effect.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -40,12 +40,15 @@ const MAX_RUNS: usize = 1 << 16;
 pub struct Serials {
     /// The unused numbers that the worker has reserved, by table.
     reserved: Arc<Mutex<HashMap<RelationId, Block>>>,
-    /// The keys that a transaction has given by hand, by table and column. No snapshot has them yet.
-    uncommitted: Option<Mutex<HashMap<(RelationId, usize), Runs>>>,
+    /// The keys that a transaction has given by hand, which no snapshot has yet.
+    uncommitted: Option<Mutex<GivenKeys>>,
     /// The next number of each counter that a transaction has created or restarted, by table and count of restarts. No other
     /// session can draw from those yet, so nothing is reserved.
     private: Mutex<BTreeMap<(RelationId, u32), i64>>,
 }
+
+/// Keys by their table, its counter's count of restarts, and their column.
+type GivenKeys = HashMap<(RelationId, u32, usize), Runs>;
 
 /// A set of numbers, as the first and the last of each of its runs. No two runs touch.
 #[derive(Default)]
@@ -65,13 +68,25 @@ struct Numbered<'a> {
     is_key: bool,
     /// The values that the write gives it.
     given: &'a Int64Array,
-    uncommitted: Option<&'a Mutex<HashMap<(RelationId, usize), Runs>>>,
+    uncommitted: Option<&'a Mutex<GivenKeys>>,
 }
 
 impl Serials {
     /// The same numbers for one transaction, which holds its writes back. They skip the keys of all its earlier writes.
     pub fn for_transaction(&self) -> Self {
         Self { reserved: self.reserved.clone(), uncommitted: Some(Mutex::default()), private: Mutex::default() }
+    }
+
+    /// Forgets the counters that are neither `committed` nor a transaction's `own`, as a rollback has undone them. Another
+    /// counter may come to have the same table's id and count of restarts.
+    pub fn keep_only(&self, committed: &Catalog, own: &BTreeSet<(RelationId, u32)>) {
+        self.private.lock().retain(|counter, _| own.contains(counter));
+        if let Some(keys) = &self.uncommitted {
+            keys.lock().retain(|&(table, restarts, _), _| {
+                own.contains(&(table, restarts))
+                    || committed.get(table).is_some() && committed.serial_counter(table).restarts == restarts
+            });
+        }
     }
 
     /// The commands that move a transaction's own counters, as its `draft` has them, past the numbers that it has used.
@@ -104,7 +119,8 @@ impl Serials {
             let uncommitted = self.uncommitted.as_ref().filter(|_| is_key);
             let widened = || cast(rows.column(index), &DataType::Int64);
             if let Some(keys) = uncommitted {
-                keys.lock().entry((table, index)).or_default().extend(widened()?.as_primitive());
+                let restarts = snapshot.catalog().serial_counter(table).restarts;
+                keys.lock().entry((table, restarts, index)).or_default().extend(widened()?.as_primitive());
             }
             if rows.column(index).null_count() == 0 {
                 continue;
@@ -230,7 +246,8 @@ impl Numbered<'_> {
         is_free.append_n(count, true);
         if let Some(keys) = self.uncommitted {
             let keys = keys.lock();
-            let used = keys[&(self.table, self.column)].among(numbers.clone());
+            let runs = keys.get(&(self.table, self.restarts(), self.column));
+            let used = runs.into_iter().flat_map(|runs| runs.among(numbers.clone()));
             used.for_each(|number| is_free.set_bit((number - numbers.start) as usize, false));
         }
         let mut strike = |used: &Int64Array| {

@@ -6,6 +6,8 @@
 //!
 //! Other writes [take the commands along](Transaction::command), which then follow them at the same commit. So they can't go to a
 //! table that must first be altered, or be given [spilled](super::spill) rows. They go to its [delta](Layer), which is loaded after that.
+//!
+//! > No later statement takes a check away. Writes that rest on committed rows are made even if their table is then truncated or dropped.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -30,7 +32,7 @@ use crate::session::{Block, Interrupt, Session};
 /// Where the rows of a table go, in a transaction that has commands.
 #[derive(Clone, Copy, PartialEq)]
 enum Route {
-    /// Nowhere, as the table has been dropped or truncated since.
+    /// Nowhere, as the table has been dropped or truncated since, and they rest on no committed row.
     Discarded,
     /// Into a new staging table, which is loaded along with the commands.
     Loaded,
@@ -54,12 +56,17 @@ impl Held {
         writes.zip(catalog.get(table)).map_or(Ok(()), |(writes, table)| check_planned_for(writes, table))
     }
 
-    fn route(&self, draft: &Draft, (table, since): (RelationId, usize), writes: &WriteSet) -> Route {
-        let origin = self.origin(table);
-        if draft.catalog.get(table).is_none() || origin.since != since {
+    /// Whether the table of the write set with this key has been neither dropped nor truncated since.
+    fn is_kept(&self, draft: &Draft, (table, since): (RelationId, usize)) -> bool {
+        draft.catalog.get(table).is_some() && self.origin(table).since == since
+    }
+
+    fn route(&self, draft: &Draft, key @ (table, _): (RelationId, usize), writes: &WriteSet) -> Route {
+        if !self.is_kept(draft, key) && !self.rests_on_committed_rows(key, writes) {
             return Route::Discarded;
         }
-        let (layers, relation) = (self.layers(table), writes.relation());
+        let layers = Vec::from_iter(self.beneath(key, table).iter().map(|layer| layer.table));
+        let relation = writes.relation();
         let appends = (draft.has_effect || layers.len() > 1) && relation.key().is_empty() && writes.only_inserts();
         let fits = |layer| draft.base.get(layer).is_none_or(|committed| has_same_domains(committed, relation));
         match layers[..] {
@@ -71,8 +78,8 @@ impl Held {
         }
     }
 
-    /// A table's layers, as those of a `delta`.
-    fn beneath(&self, table: RelationId, delta: RelationId) -> Vec<Layer> {
+    /// The layers of the write set with this key, as those of a `delta`.
+    fn beneath(&self, key: (RelationId, usize), delta: RelationId) -> Vec<Layer> {
         let stored = |table| Layer { delta, table, has_generated_keys: false, replaced: None };
         let spilled = |&Spill { ref staging, has_generated_keys, replaced, .. }: &Spill| Layer {
             delta,
@@ -80,7 +87,8 @@ impl Held {
             has_generated_keys,
             replaced,
         };
-        self.origin(table).stored.map(stored).into_iter().chain(self.spills(table).iter().map(spilled)).collect()
+        let spills = self.spills.get(&key).into_iter().flatten();
+        self.stored_beneath(key).map(stored).into_iter().chain(spills.map(spilled)).collect()
     }
 }
 
@@ -119,7 +127,7 @@ impl Session {
         let applied = self.transaction().applied;
         let committed = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
         for (key, writes) in &held.write_sets {
-            if held.origin(key.0).since == key.1 {
+            if held.origin(key.0).since == key.1 || held.rests_on_committed_rows(*key, writes) {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
@@ -140,8 +148,10 @@ impl Session {
         let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
         let sources =
             held.sources.iter().filter_map(|&id| Some((name(id)?, id.provisional_place().is_some()))).collect();
+        let indexes = take(&mut held.indexes);
         drop(held);
-        self.await_sources(sources, interrupt).await
+        self.await_sources(sources, interrupt).await?;
+        self.await_indexes(indexes, interrupt).await
     }
 
     async fn release_writes(&mut self, held: &mut Held, committed: Arc<Catalog>, interrupt: &Interrupt) -> Result<()> {
@@ -194,8 +204,9 @@ impl Session {
         let mut loads = Vec::new();
         let (mut loaded, mut staged, mut voted, mut binding) = (Vec::new(), Vec::new(), Vec::new(), Binding::default());
         for (key @ (table, _), writes) in take(&mut held.write_sets) {
-            let route = held.route(held.draft.as_ref().expect("it has commands"), key, &writes);
-            if route != Route::Discarded {
+            let draft = held.draft.as_ref().expect("it has commands");
+            let (route, is_kept) = (held.route(draft, key, &writes), held.is_kept(draft, key));
+            if is_kept {
                 loads
                     .extend(held.spills(table).iter().map(|it| (it.changes, load(it.staging.id, table, &it.relation))));
             }
@@ -210,14 +221,14 @@ impl Session {
                 Route::Direct => voted.push((table, Vec::new(), writes)),
                 Route::Delta => {
                     let delta = interrupt.guard(Staging::create(&self.cluster, writes.relation(), true)).await?;
-                    loads.push((writes.changes, load(delta.id, table, writes.relation())));
-                    voted.push((delta.id, held.beneath(table, delta.id), writes));
+                    loads.extend(is_kept.then(|| (writes.changes, load(delta.id, table, writes.relation()))));
+                    voted.push((delta.id, held.beneath(key, delta.id), writes));
                     held.staging.push(delta);
                 }
             }
         }
-        let mut notices = Vec::new();
-        if !voted.is_empty() {
+        let (mut notices, needs_vote) = (Vec::new(), !voted.is_empty() || !held.predicates.is_empty());
+        if needs_vote {
             let (all, mut draft) = (self.with_rights(Command::Together(commands.clone())), committed.draft());
             notices = interrupt.guard(compute(move || try_out(&mut draft, all))).await?.1.notices;
         }
@@ -234,7 +245,7 @@ impl Session {
             };
             interrupt.guard(writing).await?;
         }
-        if voted.is_empty() {
+        if !needs_vote {
             return self.command(Command::Together(commands), interrupt).await.map(drop);
         }
         let command = Some(Box::new(self.with_rights(Command::Together(commands))));

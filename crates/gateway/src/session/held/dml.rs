@@ -39,9 +39,10 @@ pub struct DmlExecutor<'a> {
 
 impl DmlExecutor<'_> {
     /// Returns what the statement does, and the rows that it counts: as it leaves them, or as it deletes them.
-    pub async fn run(mut self, action: Action) -> Result<(Effect, Changes)> {
+    /// If it `is_isolated`, it writes the rows that `ON CONFLICT` passes over back as they are, so that the commit checks them.
+    pub async fn run(mut self, action: Action, is_isolated: bool) -> Result<(Effect, Changes)> {
         let table = self.table;
-        let (rows, old, operation) = match action {
+        let (rows, found, operation) = match action {
             Action::Delete(selection) => {
                 let old = self.select(&selection).await?;
                 (table.only_keys(&old), old, Operation::Delete(selection.filter))
@@ -68,7 +69,7 @@ impl DmlExecutor<'_> {
         };
         let (mut targets, mut results) = (vec![table.nothing()?], vec![table.nothing()?]);
         for start in (0..rows.len()).step_by(NEW_ROWS_AT_ONCE) {
-            let [rows, old] = [&rows, &old].map(|all| all.slice(start..all.len().min(start + NEW_ROWS_AT_ONCE)));
+            let [rows, old] = [&rows, &found].map(|all| all.slice(start..all.len().min(start + NEW_ROWS_AT_ONCE)));
             let (before, after) = metered(|| unfiltered.results(&rows, &old, &SqlCompiler))??;
             self.charge(after.bytes())?;
             targets.push(before);
@@ -94,6 +95,10 @@ impl DmlExecutor<'_> {
         if filter.is_some() {
             // The values of the rows that an `ON CONFLICT` has passed over have decided that.
             table.fix(&rows.filter(&not(&is_written)?))?;
+        }
+        if is_isolated {
+            let passed_over = found.filter(&not(&is_written)?);
+            (old, written) = (Changes::concat([&old, &passed_over]), Changes::concat([&written, &passed_over]));
         }
         let rows = rows.filter(&is_written);
         let read = old.filter(&table.own.keys_of(&old)?.iter().map(|key| !table.own.knows(key)).collect());

@@ -1,6 +1,6 @@
 //! A transaction's *draft*: the latest catalog, with the transaction's commands tried out on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_control::try_out;
@@ -44,11 +44,13 @@ pub struct Draft {
     pub changes: usize,
     pub catalog: Arc<Catalog>,
     origins: BTreeMap<RelationId, Origin>,
+    /// The serial counters that they have created or restarted, by table and count of restarts.
+    pub counters: BTreeSet<(RelationId, u32)>,
     /// How many relations they have created.
     pub created: u32,
     /// Whether they have changed anything. A `CREATE TABLE IF NOT EXISTS`, for one, may not have.
     pub has_effect: bool,
-    /// Whether they have loaded, truncated or dropped anything, or altered columns.
+    /// Whether they have loaded, refreshed, truncated or dropped anything, or altered columns.
     pub has_changed_data: bool,
     /// Why the last one has failed, if it has. The leader would say the same.
     pub failure: Option<Error>,
@@ -62,6 +64,7 @@ impl Draft {
             changes: 0,
             catalog,
             origins,
+            counters: BTreeSet::new(),
             created: 0,
             has_effect: false,
             has_changed_data: false,
@@ -85,9 +88,15 @@ impl Draft {
     }
 
     fn note(&mut self, definition: &Definition) {
-        use Definition::{Create, Drop, Load, SetColumns, Truncate};
+        use Definition::{Create, Drop, Load, RefreshSource, SetColumns, SetSerialCounter, Truncate};
         self.has_effect = true;
-        self.has_changed_data |= matches!(definition, Drop(_) | Load(..) | SetColumns(..) | Truncate(_));
+        self.has_changed_data |=
+            matches!(definition, Drop(_) | Load(..) | RefreshSource(..) | SetColumns(..) | Truncate(_));
+        self.counters.extend(match *definition {
+            Create(table, _) => Some((table, 0)),
+            SetSerialCounter(table, counter) => Some((table, counter.restarts)),
+            _ => None,
+        });
         self.created += u32::from(matches!(definition, Create(..)));
         let (table, stored) = match *definition {
             Create(table, _) | Truncate(table) => (table, None),

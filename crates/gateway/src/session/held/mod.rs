@@ -56,6 +56,8 @@ pub struct Held {
     pub staging: Vec<Staging>,
     /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
     pub sources: BTreeSet<RelationId>,
+    /// The names of the indexes that a string has created. They are built after the commit, which waits for them.
+    indexes: Vec<String>,
     /// Its turn at the memory for large writes. Its statements use this one, as a second claim could wait for the first.
     pub claim: Claim,
     /// What numbers its rows, once it has any.
@@ -84,13 +86,18 @@ impl Held {
         self.commands > 0
     }
 
+    /// Whether it has written to a table that others can see.
+    pub fn has_written_shared_table(&self) -> bool {
+        self.write_sets.keys().any(|(table, _)| table.provisional_place().is_none())
+    }
+
     /// The sinks that it has dropped, which keep their receiving tables until the commit.
     pub fn dropped_sinks(&self) -> Vec<Arc<Relation>> {
         let Some(Draft { base, catalog, .. }) = &self.draft else { return Vec::new() };
         base.iter().filter(|(id, it)| it.sink.is_some() && catalog.get(*id).is_none()).map(|it| it.1.clone()).collect()
     }
 
-    /// Whether it has done anything to a table with a source, so that a change of that source must follow it.
+    /// Whether it has done anything to a table with a source, whose copy may then have to wait for the commit.
     pub fn has_touched_source(&self, catalog: &Catalog, table: RelationId) -> bool {
         let is_altered = self.draft.as_ref().is_some_and(|it| it.base.get(table) != it.catalog.get(table));
         // Tables may share a slot.
@@ -115,6 +122,7 @@ impl Held {
     /// The catalog that the next statement is bound against, given the `committed` one.
     pub async fn catalog(&mut self, committed: &Arc<Catalog>) -> Result<Arc<Catalog>> {
         if self.commands == 0 {
+            self.serials.iter().for_each(|serials| serials.keep_only(committed, &BTreeSet::new()));
             return Ok(committed.clone());
         }
         self.spills.values().flatten().try_for_each(|spill| spill.staging.check(committed))?;
@@ -124,6 +132,7 @@ impl Held {
             let changes = self.changes[draft.changes..].iter().map(|(_, change)| change.clone()).collect();
             draft = compute(move || draft.extended(changes)).await?;
         }
+        self.serials.iter().for_each(|serials| serials.keep_only(committed, &draft.counters));
         Ok(self.draft.insert(draft).catalog.clone())
     }
 
@@ -220,6 +229,18 @@ impl Held {
 
     fn origin(&self, table: RelationId) -> Origin {
         self.draft.as_ref().and_then(|draft| draft.origin(table)).unwrap_or(Origin { since: 0, stored: Some(table) })
+    }
+
+    /// The committed table beneath the write set with this key, even if that has been truncated or dropped since.
+    fn stored_beneath(&self, (table, since): (RelationId, usize)) -> Option<RelationId> {
+        if since == 0 { Some(table) } else { Some(self.origin(table)).filter(|it| it.since == since)?.stored }
+    }
+
+    /// Whether the `writes` with this key rest on rows that others may change. The commit must check that, even if a later
+    /// statement has truncated or dropped their table.
+    fn rests_on_committed_rows(&self, key @ (_, since): (RelationId, usize), writes: &WriteSet) -> bool {
+        let mut spills = self.spills.get(&key).into_iter().flatten();
+        since == 0 && (writes.has_read() || writes.bulk().next().is_some() || spills.any(|it| it.replaced.is_some()))
     }
 
     /// What it has spilled of a table's present rows.

@@ -132,8 +132,8 @@ impl Session {
     async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<bool> {
         let (cluster, savepoints) = (self.cluster.clone(), self.savepoints_made());
         let held = &mut self.transaction().held;
-        let origin = held.origin(table);
-        if origin.since != since {
+        let has_stored = held.stored_beneath(key).is_some();
+        if held.origin(table).since != since && !held.rests_on_committed_rows(key, &held.write_sets[&key]) {
             return Ok(held.write_sets.remove(&key).is_some());
         } else if !(held.write_sets[&key].can_spill() || held.write_sets[&key].can_spill_rows()) {
             return Ok(false);
@@ -142,7 +142,7 @@ impl Session {
             (held.write_sets.get_mut(&key).expect("just listed"), held.spills.entry(key).or_default());
         let mut has_spilled = writes.can_spill();
         loop {
-            let layers = |spills: &[Spill]| usize::from(origin.stored.is_some()) + spills.len();
+            let layers = |spills: &[Spill]| usize::from(has_stored) + spills.len();
             let puts = if writes.can_spill() {
                 writes.spill_next(layers(spills))?.into_iter().map(|put| (put, None)).collect()
             } else {

@@ -16,7 +16,7 @@ use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
 use super::{Change, Held, refusal};
-use crate::session::{Block, Session};
+use crate::session::{Block, Place, Session};
 
 impl Held {
     /// Fails for a statement that can run only once the changes before it are committed. See [`Self::must_commit_for`].
@@ -39,7 +39,11 @@ impl Held {
             Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
             Statement::CreateView(Command::Create { .. }) if !self.is_implicit && has_view => (AFTER_A_VIEW, true),
-            Statement::CreateView(Command::Create { .. }) if !self.is_implicit => return Ok(()),
+            Statement::CreateView(Command::Create { relation, .. })
+                if !self.is_implicit || relation.index().is_some() =>
+            {
+                return Ok(());
+            }
             Statement::CreateView(Command::Replace(_)) => ("replace a materialized view after another change", true),
             Statement::CreateView(_) => ("create a materialized view or an index after another change", true),
             _ if has_view && !(statement.only_reads() && statement.relations().is_empty()) => (AFTER_A_VIEW, true),
@@ -72,7 +76,7 @@ impl Held {
     }
 
     /// The error for what the client must first have these changes committed for.
-    fn needs_commit(&self, what: &str) -> Error {
+    pub fn needs_commit(&self, what: &str) -> Error {
         let advice = "Put a FLUSH before this statement, which commits what precedes it";
         match self.is_implicit && !self.is_in_block {
             true => SqlState::NOT_SUPPORTED.error(format!("a transaction cannot {what}. {advice}")),
@@ -234,11 +238,20 @@ impl Session {
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
             .filter(|it| it.is_readable() && !shown && !is_isolated);
-        if is_isolated && !held.has_redefined(dml.table) {
-            held.predicates.extend(predicate(&dml, &*commit).await?);
-        }
+        let is_search = !matches!(dml.action, Action::Insert { .. }) && table.layers.first() == Some(&dml.table);
+        let predicate = match is_isolated && is_search {
+            // No predicate fits the committed rows' old columns, but a bulk statement needs none.
+            true if held.has_redefined(dml.table) => {
+                let what = "isolate a statement with RETURNING on a table that it has altered";
+                return Err(if shown { held.needs_commit(what) } else { too_large() });
+            }
+            true => predicate(&dml, &*commit).await?,
+            false => None,
+        };
+        let answer = self.answer_to_recount(&dml);
         let running = async move {
-            let (effect, rows) = DmlExecutor { table: &table, snapshot: &commit, bytes_left }.run(dml.action).await?;
+            let executor = DmlExecutor { table: &table, snapshot: &commit, bytes_left };
+            let (effect, rows) = executor.run(dml.action, is_isolated).await?;
             let recomputed = match shown || is_isolated || effect.step.is_none() {
                 true => table.fix(&effect.written).map(|()| Vec::new())?,
                 false => table.own.keys_of(&effect.read)?,
@@ -247,20 +260,32 @@ impl Session {
         };
         let (effect, recomputed, rows) = self.evaluate(running).await?;
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
-        let (savepoints, answer) = (self.begin_change(), self.recounts.end());
+        let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
+        held.predicates.extend(predicate);
         held.statements_before_read = held.statements - 1;
         let bulk = bulk.map(|bulk| Bulk { number: held.statements, answer, ..bulk.counting(rows.num_rows() as u64) });
-        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
+        let earlier = held.statements_before_read;
+        let writes = held.write_set(catalog, dml.table, dml.binding, savepoints);
+        writes.dml(savepoints, effect, recomputed, bulk);
+        if is_isolated {
+            writes.statements_before_query = earlier;
+        }
         Ok(rows)
+    }
+
+    /// Where a statement's answer will begin, if its count may be corrected at the commit. One that comes with a promised count
+    /// is a compare-and-swap, and only that count notices a row that has changed.
+    fn answer_to_recount(&self, dml: &Dml) -> Option<Place> {
+        self.recounts.end().filter(|_| dml.promised.is_none())
     }
 
     /// Holds a [`Bulk`] statement without its committed rows, and returns its count.
     async fn hold_bulk(&mut self, dml: Dml, must_be_readable: bool) -> Result<u64> {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
-        let (answer, may_spill) =
-            (self.recounts.end(), self.block() == Block::Outside && self.transaction().restarts > 0);
+        let (answer, may_spill) = (self.answer_to_recount(&dml), self.block() == Block::Outside);
+        let has_restarted = self.transaction().restarts > 0;
         let held = &mut self.transaction().held;
         let catalog = held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
@@ -270,7 +295,9 @@ impl Session {
         let has_read = writes.is_some_and(WriteSet::has_read);
         // The owners can't tell which rows the transaction's own replace, unless those are spilled. After a conflict that is worth its cost.
         let can_recount = table.own.is_empty() || table.relation.key().is_empty();
-        if !can_recount && may_spill && writes.is_some_and(WriteSet::can_spill) {
+        // The log's DML statements can be spilled only before this one.
+        let spills_first = |writes: &WriteSet| writes.has_dml() || !can_recount && has_restarted;
+        if may_spill && writes.is_some_and(|writes| writes.can_spill() && spills_first(writes)) {
             return Err(too_large());
         }
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
@@ -286,7 +313,7 @@ impl Session {
                 }
             };
             let table = &Table { layers: Vec::new(), ..table };
-            let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action).await?;
+            let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action, false).await?;
             Ok((promised, committed.0 + own.len() as u64, (!own.is_empty()).then_some(effect)))
         };
         let ((promised, digest), rows, effect) = self.evaluate(running).await?;

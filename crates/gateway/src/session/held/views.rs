@@ -13,7 +13,9 @@ use seamline_core::{Catalog, Error, Result, SqlState};
 
 use super::{Change, Held, refusal};
 use crate::session::load::{Staging, interrupted};
-use crate::session::{Interrupt, Session};
+use crate::session::recovery::persist;
+use crate::session::transaction::beside_commit;
+use crate::session::{Block, Interrupt, Session};
 
 /// What a transaction can't do while its [only change](Held::sole_view) is a view.
 pub(super) const AFTER_A_VIEW: &str = "read or change anything after it has created a materialized view or an index";
@@ -39,13 +41,35 @@ impl Held {
 }
 
 impl Session {
-    /// Holds a block's creation of a view or an index.
+    /// Holds a block's creation of a view, or any transaction's of an index.
     pub(in crate::session) async fn hold_view(&mut self, mut command: Command) -> Result<()> {
         if self.transaction().held.is_empty() {
             return self.hold_change(Change::CreateView(command)).await;
         }
+        if self.block() == Block::Outside && !self.settings.background_ddl() {
+            let name = command.created_mut().expect("a command that creates an index").name.clone();
+            let commit = self.snapshot().await?;
+            let held = &mut self.transaction().held;
+            if held.catalog(commit.catalog()).await?.find(&name).is_none() {
+                held.indexes.push(name);
+            }
+        }
         command = self.stage_view(command).await?;
         self.hold_change(Change::Command(command)).await
+    }
+
+    /// Waits for the indexes with these names, which a string has just committed.
+    pub(super) async fn await_indexes(&mut self, names: Vec<String>, interrupt: &Interrupt) -> Result<()> {
+        for name in names {
+            let latest = interrupt.guard(persist(|| self.cluster.snapshot())).await.map_err(beside_commit)?;
+            let found = latest.catalog().find(&name).filter(|(_, it)| it.index().is_some()).map(|(id, _)| id);
+            drop(latest);
+            if let Some(index) = found {
+                let name = format!("index \"{name}\"");
+                self.await_new_view(index, &name, false, interrupt).await.map_err(beside_commit)?;
+            }
+        }
+        Ok(())
     }
 
     /// Stages a block's sole view, if a statement has failed with `error` for lack of that. Says whether it has.
@@ -72,6 +96,14 @@ impl Session {
         self.apply_settings(view);
         let (view, committed) = (view.clone(), self.cluster.snapshot().await?.catalog().clone());
         let draft = self.transaction().held.catalog(&committed).await?;
+        let [drafted, found] = [&draft, &committed].map(|catalog| catalog.find(&view.name).map(|(id, _)| id));
+        if matches!(creation.inner(), Command::Create { if_not_exists: true, .. })
+            && found.is_some()
+            && found == drafted
+        {
+            self.recent = None;
+            self.await_namesake(view.noun(), &view.name).await?;
+        }
         // The leader will skip or refuse a name that is taken.
         if view.index().is_some() || draft.find(&view.name).is_some() {
             return Ok(creation);

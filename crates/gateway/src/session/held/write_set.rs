@@ -115,8 +115,19 @@ impl WriteSet {
         self.bulk.iter_mut().map(|(_, bulk)| bulk)
     }
 
-    /// Adds a bulk statement, which came after so many `savepoints`.
+    /// Whether its log has a DML statement.
+    pub fn has_dml(&self) -> bool {
+        self.size.dmls > 0
+    }
+
+    /// Adds a bulk statement, which came after so many `savepoints`. The statements of the log lose their bulk forms, which
+    /// would run after this one.
     pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
+        for (_, entry) in &mut self.log {
+            if let Entry::Dml(_, form) = entry {
+                *form = None;
+            }
+        }
         self.bulk.push((savepoints, bulk));
     }
 
@@ -238,7 +249,11 @@ impl WriteSet {
     }
 
     /// The same for a DML statement, with the keys that it has made [`Recomputed`], and its `bulk` form if it has one.
+    /// One that has found no rows leaves no entry, so nothing can run it again.
     pub fn dml(&mut self, savepoints: usize, effect: Effect, recomputed: Vec<RowKey>, bulk: Option<Bulk>) {
+        if effect.written.is_empty() {
+            return;
+        }
         self.recomputed.lock().extend(recomputed);
         let is_computed = |&column: &usize| match effect.step.as_ref().map(|step| &step.operation) {
             _ if self.relation.key().contains(&column) => false,
