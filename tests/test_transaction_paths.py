@@ -120,7 +120,10 @@ def mark_jobs_beside_loads(launch, loaded_tables):
     for table in loaded_tables:
         cluster.sql(
             f"CREATE TABLE {table} (id bigint PRIMARY KEY, body text)",
-            f"INSERT INTO {table} SELECT i * 20, repeat('o', {BODY_BYTES}) FROM generate_series(1, {LOADED_ROWS // 20}) i",
+            (
+                f"INSERT INTO {table} SELECT i * 20, repeat('o', "
+                f"{BODY_BYTES}) FROM generate_series(1, {LOADED_ROWS // 20}) i"
+            ),
         )
     with cluster.connect() as batch, cluster.connect() as cleaner:
         batch.execute("BEGIN")
@@ -254,7 +257,10 @@ def test_control_a_string_that_fails_after_a_new_table_has_deleted_nothing(launc
 
 def test_a_string_waits_for_its_index_after_the_commit(cluster):
     cluster.sql(
-        "CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 100); CREATE INDEX i ON t (n); DELETE FROM t WHERE n = 1"
+        (
+            "CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 100); "
+            "CREATE INDEX i ON t (n); DELETE FROM t WHERE n = 1"
+        )
     )
     assert cluster.value("SELECT indisready FROM pg_index")
 

@@ -4,7 +4,7 @@
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
 //!
 //! In a string, a new table takes effect at once, and leaves the changes before it held, so that later statements can read it.
-//! One that depends on those changes is held with them. So is any change to an existing source, as that may remove rows.
+//! One that depends on those changes is held with them. So is a change to an existing source that may remove rows.
 
 use std::time::Duration;
 
@@ -161,14 +161,16 @@ impl Session {
         notices: Vec<String>,
         interrupt: &Interrupt,
     ) -> Result<()> {
-        let name = &catalog.get(id).expect("bound in this catalog").name;
-        let is_held = self.holds_changes();
+        let table = catalog.get(id).expect("bound in this catalog");
+        // Another copy of a followed table has the rows that it is to have anyway.
+        let is_harmless = matches!(command.inner(), Command::Recopy(..)) && table.follows_database();
+        let is_held = self.holds_changes() && (!is_harmless || self.transaction().held.has_touched_source(catalog, id));
         match is_held {
             true => self.hold_source(id, command, interrupt).await?,
             false => drop(self.command(command, interrupt).await?),
         }
         notices.into_iter().for_each(|notice| self.notice(notice));
-        if is_held { Ok(()) } else { self.await_change(id, name, interrupt).await }
+        if is_held { Ok(()) } else { self.await_change(id, &table.name, interrupt).await }
     }
 
     async fn await_change(&self, id: RelationId, name: &str, interrupt: &Interrupt) -> Result<()> {
