@@ -134,7 +134,8 @@ CORRECTED_LISTINGS = {
 
 def corrected(query, rows):
     """A listing of an earlier release, as it should have been. None named UTC for a view that computes in its zone."""
-    if query == "SHOW CREATE MATERIALIZED VIEW functions" and "timezone" not in rows[0][0]:
+    view = query.removeprefix("SHOW CREATE MATERIALIZED VIEW ")
+    if view in ("functions", "before_now") and "timezone" not in rows[0][0]:
         return [[rows[0][0].replace(" AS\n", " WITH (timezone = 'UTC') AS\n", 1)]]
     return CORRECTED_LISTINGS.get(query, rows)
 

@@ -8,6 +8,7 @@
   have missed rows that are written meanwhile.
 - **Also checked.** `RETURNING`, strings, blocks, drivers' batches, `COPY`, bulk loads, rival streams, and a batch that deletes a key and inserts it
   again.
-- **Cost.** Such a stream into a table with a key has one batch in each commit. Within one bulk load, the last row of a key still wins over that
+- **Cost.** Such a stream into a table with a key has one batch in each commit: 300 small ones took 7.5 s, against 0.5 s with `UPDATE`, on a busy
+  machine and a development build. Within one bulk load, the last row of a key still wins over that
   load's own.
 - **Tests.** `test_statements_replace_a_row_only_with_update`, `test_a_stream_replaces_a_row_only_with_update`.
