@@ -9,7 +9,7 @@ mod row_map;
 mod transaction;
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -74,6 +74,11 @@ impl Write {
             Self::Dml(dml) => dml.ticket,
             Self::Transaction(transaction) => transaction.ticket,
         }
+    }
+
+    /// See [`Transaction::bulk_counts`]. Any other write has none.
+    pub fn bulk_counts(&self) -> Arc<Mutex<Vec<u64>>> {
+        if let Self::Transaction(transaction) = self { transaction.bulk_counts.clone() } else { Arc::default() }
     }
 
     /// See [`Self::ticket`].

@@ -147,6 +147,9 @@ async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Resul
     login.principal(&catalog)?;
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) = Some(name::split(table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, table));
+    if name::is_temporary(schema) {
+        return Err(invalid("a stream can't write to a temporary table"));
+    }
     let decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
     let (actor, id) = (login.clone().into(), decoder.target.table);
     let mut to_insert = Binding::to_client(&actor, [Need::usage(schema), Need::on(id, Privileges::INSERT)]);
