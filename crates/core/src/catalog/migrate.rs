@@ -54,7 +54,7 @@ impl Catalog {
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
-        topics.into_iter().for_each(|(id, table)| catalog.migrate_topic(id, table));
+        topics.into_iter().for_each(|(id, _)| catalog.migrate_topic(id));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
@@ -63,7 +63,8 @@ impl Catalog {
     }
 
     /// For a table that has followed a topic since a format before 28: has its new rejects and doubts count as any table's do.
-    fn migrate_topic(&mut self, id: RelationId, table: &Relation) {
+    fn migrate_topic(&mut self, id: RelationId) {
+        let table = Relation::clone(&self.relations[&id]);
         let mut source = table.source.clone().expect("it follows a topic");
         source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
         let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
@@ -73,7 +74,7 @@ impl Catalog {
             // Formats 25 to 27 gave it these, which nobody had chosen.
             let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];
             source.options.retain(|(name, value)| !assumed.contains(&(name, value)));
-            if let Some(stamps) = (Relation { source: Some(source.clone()), ..table.clone() }).stamps() {
+            if let Some(stamps) = (Relation { source: Some(source.clone()), ..table }).stamps() {
                 self.apply(&Definition::Create(*source.late_stamps.insert(self.next_id()), stamps));
             }
         }
