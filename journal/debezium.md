@@ -83,3 +83,14 @@ are a possible pair. That is the price: such a table needs one declaration, even
 - **Without schemas, `smallint[]` passes for `int[]`.** It is now doubted as `text[]` is, until its first placeholder.
 - **Flattened events without schemas** may be any producer's. Doubting all would reject an ordinary producer that clears an embedding. So large arrays are noted for every keyed table, and doubted from the first
   sign of Debezium on. Nulls from before that sign are not doubted afterwards: a snapshot with one large and one NULL array would block its table at the first placeholder.
+
+## What stays silent
+
+An update that turns a large array null now needs a declaration even without a sign of Debezium, as that is rare from any producer. Three cases remain, each shown with the real Debezium.
+In each, the false message equals a right one of an ordinary table, so the only error possible would also refuse that table.
+
+| false message | the right one that it equals |
+| --- | --- |
+| Without schemas, a column's default in place of NULL | any row that has a value in a column which may be NULL |
+| An event without its array of bits, or of a domain | any event from before that column was added upstream |
+| Without schemas or headers, a flattened change of key with a null array | any producer's tombstone, and another row with a NULL array |

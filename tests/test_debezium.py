@@ -7,7 +7,7 @@ import re
 import psycopg
 import pytest
 
-from harness import Upstream, debezium, refused, until
+from harness import Upstream, debezium, known_issue, refused, shows_bug, until
 from harness.registry import Registry
 
 TOPIC = "db.public.t"
@@ -359,6 +359,28 @@ def test_an_array_of_intervals_which_debezium_leaves_out_is_not_null(upstream, s
     assert "ignored_columns" in cluster.value("SELECT reason FROM t_rejected")
     cluster.sql("ALTER TABLE t SET (ignored_columns = 'a')")
     await_equal(cluster, upstream, "id")
+
+
+@known_issue("some of Debezium's messages look just like right ones")
+@pytest.mark.parametrize(
+    "theirs, ours, value, settings",
+    [
+        ("int DEFAULT 7", "int", "NULL", WITHOUT_SCHEMAS),
+        ("bit(3)[]", "text[]", "'{101}'", {}),
+        ("float8[]", "float8[]", large_array("random()"), WITHOUT_SCHEMAS | FLATTENED | {"headers": False}),
+    ],
+    ids=["a default for NULL", "a column that is left out", "a flattened change of key"],
+)
+def test_a_value_that_no_message_shows_to_be_false_is_not_served(
+    upstream, start, cluster, theirs, ours, value, settings
+):
+    upstream.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, v {theirs})")
+    format = "upsert-json" if "transforms" in settings else "debezium-json"
+    start(f"id int PRIMARY KEY, n int, v {ours}", settings, format=format, on_error="skip")
+    reasons = rejects_after(cluster, upstream, f"INSERT INTO t VALUES (1, 0, {value})", "UPDATE t SET id = 2")
+    ours, theirs = (side.sql("SELECT v IS NULL FROM t WHERE id = 2") for side in (cluster, upstream))
+    with shows_bug():
+        assert any('"v"' in reason for reason in reasons) or ours == theirs
 
 
 def test_a_null_that_arrives_as_its_default_names_the_setting(upstream, tansu, cluster, tmp_path):

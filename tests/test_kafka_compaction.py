@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 import pytest
 from confluent_kafka import Producer
 
-from harness import patiently, refused, until
+from harness import known_issue, patiently, refused, shows_bug, until
 from harness.debezium import INT, OMITTED, TEXT, Debezium
 from harness.kafka import Tansu, await_offsets, await_state, first_release, mend_markers
 from harness.relay import Relay
@@ -88,6 +88,23 @@ def test_an_attached_table_stops_if_a_gap_is_older_than_tombstones_get(topic, cl
     assert cluster.value("SELECT * FROM v") == 2
 
 
+def stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved):
+    """The outage outlasts any retention under an hour."""
+    topic.create(retention_ms)
+    topic.send_each(("deleted", {}))
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
+    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
+    topic.send_each(("deleted", None), ("kept", {}))
+    topic.remove(1)
+    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
+    subprocess.run([*argv, "-o", tmp_path / "clock.so"], input=OTHER_CLOCK, text=True, check=True)
+    time.sleep(retention_ms % HOUR_MS / 1000)
+    worker.pid = cluster.spawn_node(worker.argv, worker.name, {"LD_PRELOAD": str(tmp_path / "clock.so")}).pid
+    cluster.nodes.append(worker)
+    until(lambda: f" pid={worker.pid} " in (cluster.folder / f"{worker.name}.log").read_text(), "it has its ports")
+    return has_stopped(cluster)
+
+
 @pytest.mark.parametrize(
     "retention_ms, shift_s, has_moved, stops",
     [
@@ -98,19 +115,14 @@ def test_an_attached_table_stops_if_a_gap_is_older_than_tombstones_get(topic, cl
     ],
 )
 def test_a_wrong_clock_hides_no_lost_tombstone(topic, cluster, tmp_path, retention_ms, shift_s, has_moved, stops):
-    topic.create(retention_ms)
-    topic.send_each(("deleted", {}))
-    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
-    cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
-    topic.send_each(("deleted", None), ("kept", {}))
-    topic.remove(1)
-    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
-    subprocess.run([*argv, "-o", tmp_path / "clock.so"], input=OTHER_CLOCK, text=True, check=True)
-    time.sleep(3 * stops)
-    worker.pid = cluster.spawn_node(worker.argv, worker.name, {"LD_PRELOAD": str(tmp_path / "clock.so")}).pid
-    cluster.nodes.append(worker)
-    until(lambda: f" pid={worker.pid} " in (cluster.folder / f"{worker.name}.log").read_text(), "it has its ports")
-    assert has_stopped(cluster) == stops
+    assert stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved) == stops
+
+
+@known_issue("on another machine, a clock that is behind by the length of an outage hides it", strict=False)
+def test_another_machines_clock_hides_no_lost_tombstone_in_a_quiet_topic(topic, cluster, tmp_path):
+    stops = stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
+    with shows_bug():
+        assert stops
 
 
 def test_a_partition_that_was_empty_before_an_outage_may_have_lost_another_ones_deletion(topic, cluster):

@@ -7,7 +7,7 @@ import time
 import pytest
 from confluent_kafka import Producer
 
-from harness import patiently, refused, until
+from harness import known_issue, patiently, refused, shows_bug, until
 from harness.kafka import Tansu, await_offsets, await_state, mend_markers, offsets
 from harness.relay import Relay
 
@@ -153,6 +153,40 @@ def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, 
     assert cluster.value("SELECT sum(n) FROM t") == 33
     cluster.sql(ACCEPT, "REFRESH TABLE t")
     assert cluster.value("SELECT sum(n) FROM t") == 30
+
+
+def stops_after_a_restore(cluster, mock, key, elections):
+    """The topic goes back to before its leader's elections, gets other messages, and loses those that were read."""
+    mock.hide_ids()
+    mock.create("t", 4)
+    for election in range(elections):
+        mock.lead("t", 0, election % 3 + 1)
+    mock.send("t", [{"n": 1}])
+    cluster.sql(f"CREATE TABLE t (n int {key}) {mock.source('t', topic_identity='name')}")
+    cluster.kill()
+    mock.delete("t")
+    for n in 10, 20:
+        mock.send("t", [{"n": n}])
+    mock.trim("t", 1)
+    cluster.start()
+    stopped = "SELECT true FROM seamline.sources WHERE state = 'stopped'"
+    query = f"{stopped} UNION SELECT false FROM seamline.source_offsets WHERE last_offset = 1"
+    return until(lambda: patiently(cluster.sql, query), "the table has met the other history")[0][0]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_a_table_notices_another_history_by_its_earlier_leader(cluster, mock, key):
+    assert stops_after_a_restore(cluster, mock, key, elections=3)
+    cluster.sql("SET background_ddl = true", ACCEPT)
+    await_stop(cluster, "REFRESH TABLE")
+    assert cluster.sql("REFRESH TABLE t", "SELECT * FROM t") == [(20,)]
+
+
+@known_issue("a restored topic goes unnoticed once the last message that was read is gone")
+def test_a_table_notices_another_history_under_the_same_leader(cluster, mock):
+    has_stopped = stops_after_a_restore(cluster, mock, "", elections=0)
+    with shows_bug():
+        assert has_stopped
 
 
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])

@@ -1,5 +1,6 @@
 //! librdkafka's queue, read a message at a time. A batch that was too large for it to unpack is unpacked here.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rdkafka::Message as _;
@@ -7,9 +8,11 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use seamline_core::Error;
 
-use super::brokers::Client;
-use super::native::{is_marker, mark_of};
+use super::brokers::Brokers;
+use super::history_token::LeaderEpoch;
+use super::native::{is_marker, leader_epoch, mark_of};
 use super::packed::{Packed, Unpacked};
+use super::stop;
 
 /// Why a consumer can read no further.
 pub enum Halt {
@@ -101,14 +104,29 @@ pub enum Polled<'a> {
 }
 
 pub struct Feed<'a> {
-    client: &'a Client,
+    brokers: &'a Brokers,
+    /// The highest that each partition's messages have had.
+    pub leader_epochs: BTreeMap<i32, LeaderEpoch>,
     /// Its messages come before any other. librdkafka counts them all as read.
     pub packed: Option<Packed>,
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(client: &'a Client) -> Self {
-        Self { client, packed: None }
+    pub fn new(brokers: &'a Brokers, leader_epochs: BTreeMap<i32, LeaderEpoch>) -> Self {
+        Self { brokers, leader_epochs, packed: None }
+    }
+
+    /// Fails if a message was written under an earlier leader than one before it, which no single history allows.
+    fn check_leader_epoch(&mut self, message: &BorrowedMessage) -> Result<(), Halt> {
+        let Some(epoch) = leader_epoch(message) else { return Ok(()) };
+        let (partition, own) = (message.partition(), LeaderEpoch { epoch, offset: message.offset() as u64 });
+        let highest = self.leader_epochs.entry(partition).or_insert(own);
+        if epoch > highest.epoch {
+            *highest = own;
+        } else if epoch < highest.epoch && own.offset >= highest.offset {
+            return Err(stop::other_history(&self.brokers.settings.producer(partition), highest.offset).into());
+        }
+        Ok(())
     }
 
     /// What comes next, if anything does within about this time. `next` gives the offset at which a partition goes on.
@@ -117,7 +135,9 @@ impl<'a> Feed<'a> {
             if let Some(fetched) = unpack(&mut self.packed, &next)? {
                 return Ok(Some(Polled::Message(fetched)));
             }
-            match self.client.poll(timeout) {
+            let polled = self.brokers.client.poll(timeout);
+            polled.iter().flatten().try_for_each(|message| self.check_leader_epoch(message))?;
+            match polled {
                 // A log that was cut back, after an unclean election, has other messages under these offsets.
                 Some(Ok(message)) if (message.offset() as u64) < next(message.partition()) => {
                     return Err(Halt::Kafka(KafkaError::MessageConsumption(Code::OffsetOutOfRange)));

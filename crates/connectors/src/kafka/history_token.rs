@@ -4,7 +4,7 @@
 //!
 //! A topic's id doesn't show that its broker was restored from a snapshot, or lost the end of a log, and old brokers have no
 //! ids. So each offset has a digest of its message, which is fetched again. One that retention or compaction has removed
-//! shows nothing either way.
+//! shows nothing either way, and then only a [`LeaderEpoch`] that has gone back can.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -22,6 +22,13 @@ use super::gaps::Gap;
 use super::message::Message;
 use super::moment::{Moment, Uptime};
 use super::packed::{Packed, Unpacked};
+
+/// The number of a partition's leader, which rises with each election, and the offset of a message that it has written.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LeaderEpoch {
+    pub epoch: u32,
+    pub offset: u64,
+}
 
 /// How far a partition has been read. All but `last` is stored in the offset's history token, as JSON.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -48,6 +55,8 @@ pub struct LastRead {
     pub backlog_end: u64,
     /// The highest timestamp of the messages that have been taken, in milliseconds since 1970.
     pub max_timestamp_ms: Option<i64>,
+    /// The highest of the messages that have been fetched.
+    pub leader_epoch: Option<LeaderEpoch>,
     /// That of the topic which was read, if it has one.
     pub topic_id: Option<String>,
     /// The table's [refreshes](seamline_core::source::Source::refreshes) at the time. Another refresh voids the offset.

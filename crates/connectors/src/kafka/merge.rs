@@ -53,7 +53,7 @@ struct Partition {
 
 pub struct Merge<'a> {
     brokers: &'a Brokers,
-    feed: Feed<'a>,
+    pub feed: Feed<'a>,
     /// By their numbers.
     partitions: Vec<Partition>,
     /// The partitions that have a head, by its rank.
@@ -75,7 +75,8 @@ impl<'a> Merge<'a> {
         let settings = &brokers.settings;
         let lsns =
             (settings.format == Format::Debezium && partitions > 1).then(|| LsnFinder::new(&settings.serialization));
-        let (feed, partitions) = (Feed::new(&brokers.client), (0..partitions as i32).map(partition).collect());
+        let (feed, partitions) =
+            (Feed::new(brokers, progress.leader_epochs()), (0..partitions as i32).map(partition).collect());
         let (heads, due, awaited, waited, last_fed) = Default::default();
         Self { brokers, feed, partitions, heads, due, awaited, waited, last_fed, lsns }
     }

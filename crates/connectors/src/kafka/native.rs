@@ -55,6 +55,12 @@ unsafe extern "C" fn __wrap_rd_kafka_op_new_ctrl_msg(
     }
 }
 
+/// The epoch of the leader that wrote a message, if its broker keeps those.
+pub fn leader_epoch(message: &BorrowedMessage) -> Option<u32> {
+    // SAFETY: the message is borrowed, and only read.
+    unsafe { rd_kafka_message_leader_epoch(message.ptr()) }.try_into().ok()
+}
+
 /// Whether a fetched message is only the marker that ends a transaction.
 pub fn is_marker(message: &BorrowedMessage) -> bool {
     message.key() == Some(&MARKER_KEY[..])

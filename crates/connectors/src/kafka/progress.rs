@@ -17,7 +17,7 @@ use seamline_core::catalog::Relation;
 
 use super::brokers::{Brokers, Offsets};
 use super::gaps::Gap;
-use super::history_token::{LastRead, LastReads};
+use super::history_token::{LastRead, LastReads, LeaderEpoch};
 use super::moment::Moment;
 use super::settings::Start;
 use super::{stop, tombstones};
@@ -86,6 +86,10 @@ impl<'a> Progress<'a> {
     /// The offset at which a partition goes on.
     pub fn next(&self, partition: i32) -> u64 {
         self.read.get(&partition).map_or(0, LastRead::next)
+    }
+
+    pub fn leader_epochs(&self) -> BTreeMap<i32, LeaderEpoch> {
+        self.read.iter().filter_map(|(&partition, read)| Some((partition, read.leader_epoch?))).collect()
     }
 
     /// Prepares for a partition's first fetch.

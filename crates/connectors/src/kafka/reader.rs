@@ -58,7 +58,7 @@ impl Reader<'_> {
 
     fn read(mut self, mut round: Round, mut merge: Option<Merge>) -> Result<()> {
         let (brokers, mut assigned, mut has_told) = (self.brokers, BTreeSet::new(), false);
-        let mut feed = Feed::new(&brokers.client);
+        let mut feed = Feed::new(brokers, self.progress.leader_epochs());
         loop {
             let is_closed = has_told || merge.is_some() && !assigned.is_empty();
             let new = Vec::from_iter(round.partitions.into_iter().filter(|&partition| assigned.insert(partition)));
@@ -87,7 +87,10 @@ impl Reader<'_> {
                 assigned.iter().try_for_each(|&partition| self.progress.check_range(partition))?;
             }
             let mut moved = self.progress.take_moved();
-            moved.values_mut().for_each(|read| read.events = self.decoder.history().clone());
+            let epochs = &merge.as_ref().map_or(&feed, |merge| &merge.feed).leader_epochs;
+            for (partition, read) in &mut moved {
+                (read.events, read.leader_epoch) = (self.decoder.history().clone(), epochs.get(partition).copied());
+            }
             if !moved.is_empty() {
                 let _ = self.batches.send((self.decoder.finish()?, moved));
             }
