@@ -205,13 +205,31 @@ pub struct Frame {
     bulk_shuffle: BulkShuffleStatus,
 }
 
-/// What a worker tells all others of the bulk shuffles at the end of an epoch. Added up, each is true if it is for any worker.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// A series of bulk shuffles, with links of its own. None waits for a bulk shuffle of another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShuffleLane {
+    /// For any view that has little output on every worker.
+    Small,
+    /// For the large output of views whose readers wait.
+    CatchUps,
+    /// For the large output of new views.
+    Backfills,
+}
+
+impl ShuffleLane {
+    /// In the order of their discriminants.
+    pub const ALL: [Self; 3] = [Self::Small, Self::CatchUps, Self::Backfills];
+}
+
+/// What a worker tells all others of the bulk shuffles at the end of an epoch, or the union of what all have told.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BulkShuffleStatus {
-    /// Whether the last one has yet to arrive.
-    pub is_under_way: bool,
-    /// Whether it has output that is worth another.
-    pub is_wanted: bool,
+    /// For each lane, whether its last bulk shuffle has yet to arrive.
+    pub is_under_way: [bool; ShuffleLane::ALL.len()],
+    /// The views whose output is too much for the small lane.
+    pub large: BTreeSet<RelationId>,
+    /// The views whose output is to wait no longer.
+    pub due: BTreeSet<RelationId>,
 }
 
 /// What a worker tells all others in a round of flows, or the sum of what all have told.
@@ -273,10 +291,14 @@ impl Exchange {
 
     /// Adds up all workers' statuses, in a round of its own.
     pub async fn agree(&self, own: BulkShuffleStatus) -> Result<BulkShuffleStatus> {
-        let frames = self.frames().into_iter().map(|frame| Frame { bulk_shuffle: own, ..frame }).collect();
-        let frames = self.peers.exchange(frames).await?;
-        let any = |is_so: fn(BulkShuffleStatus) -> bool| frames.iter().any(|frame| is_so(frame.bulk_shuffle));
-        Ok(BulkShuffleStatus { is_under_way: any(|it| it.is_under_way), is_wanted: any(|it| it.is_wanted) })
+        let frames = self.frames().into_iter().map(|frame| Frame { bulk_shuffle: own.clone(), ..frame }).collect();
+        let mut all = own;
+        for Frame { bulk_shuffle: theirs, .. } in self.peers.exchange(frames).await? {
+            all.is_under_way = std::array::from_fn(|lane| all.is_under_way[lane] || theirs.is_under_way[lane]);
+            all.large.extend(theirs.large);
+            all.due.extend(theirs.due);
+        }
+        Ok(all)
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

@@ -160,6 +160,12 @@ impl Tuning {
         8 * self.batch_bytes
     }
 
+    /// The most output, of all views together, that takes the small lane of bulk shuffles, and is left in memory for the next commit
+    /// to store. So a small view, or a catch-up, waits for no upload.
+    pub(crate) fn small_shuffle_bytes(&self) -> u64 {
+        self.sizes.flush_bytes / 16
+    }
+
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     /// Flushes grow with the `threads`, so that a bulk shuffle holds about as long a stretch of their work on any worker.
     pub fn within(memory_bytes: u64, threads: usize) -> Self {

@@ -1,19 +1,22 @@
 //! How backfills' output reaches its arrangements without passing through an epoch or a commit's flush.
 //!
-//! A *bulk shuffle* is the output of all the steps that all workers had finished at the end of one epoch. In the background,
+//! A *bulk shuffle* is the output of all the steps of some views that all workers had finished at the end of one epoch. In the background,
 //! on links of their own, the workers exchange it, merge it and store it as runs. At the end of the first epoch by which
 //! all have done so, each *ingests* its runs, and its backfills' positions move to where they were when the bulk shuffle began.
 //!
-//! > **Invariant.** All workers begin a bulk shuffle in the same epoch, and ingest it in the same epoch.
+//! > **Invariant.** All workers begin a bulk shuffle in the same epoch, for the same views, and ingest it in the same epoch.
+//! > A view is in one bulk shuffle at most.
 //!
 //! So output and positions are in a commit together or not at all, and a crash loses only work. The epochs carry
-//! nothing but a [`BulkShuffleStatus`], so neither a large bulk shuffle nor a slow receiver delays them. One bulk
-//! shuffle is under way at a time, and steps stop while enough output waits for the next: that is all the flow control
+//! nothing but a [`BulkShuffleStatus`], so neither a large bulk shuffle nor a slow receiver delays them.
+//!
+//! A large bulk shuffle may take many seconds. So there are three [`ShuffleLane`]s, each with one under way at a time, and a view
+//! takes whichever suits the output that it has. Until then that waits in the [`OutputQueues`], which are all the flow control
 //! between steps and the bucket.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,18 +25,16 @@ use seamline_store::{ArrangementId, Block, Bulk, Class, Layout, RunWriter, State
 use tokio::time::Instant;
 
 use crate::backfill::Lags;
-use crate::exchange::{Arrived, BulkShuffleStatus, Exchange, Piece, RoundStatus};
+use crate::exchange::{Arrived, BulkShuffleStatus, Exchange, Piece, RoundStatus, ShuffleLane};
 use crate::graph::Graph;
 use crate::host::budget::EpochBudget;
 use crate::host::run_on;
+use crate::runtime::output_queues::OutputQueues;
 use crate::runtime::view::View;
 use crate::{Host, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// Output that is a sixteenth of a flush, for all views together, is left in memory for the next commit to store. So a
-/// small view, or a catch-up, waits for no upload of its own.
-const IN_MEMORY_PART: u64 = 16;
 /// In one round, all senders together send a worker about a 64th of its memory, however skewed the keys are.
 const ROUND_PART: u64 = 64;
 /// A worker stores what it has received once that is an eighth of its memory. Only a hot key's owner gets as much.
@@ -42,6 +43,13 @@ const RECEIVED_PART: u64 = 8;
 /// One worker's part in all bulk shuffles.
 pub(crate) struct Shipper {
     host: Host,
+    lanes: [Lane; ShuffleLane::ALL.len()],
+    /// The views that had large output on any worker at the end of the last epoch.
+    large: BTreeSet<RelationId>,
+}
+
+struct Lane {
+    kind: ShuffleLane,
     exchange: Exchange,
     state: BulkShuffle,
 }
@@ -60,68 +68,98 @@ enum Received {
 }
 
 impl Shipper {
-    /// The `exchange` is not that of the epochs.
-    pub fn new(host: &Host, exchange: Exchange) -> Self {
+    /// There is an exchange for each lane. None is that of the epochs.
+    pub fn new(host: &Host, exchanges: [Exchange; ShuffleLane::ALL.len()]) -> Self {
         // It goes ahead of all steps, whose work counts only once it has arrived.
-        let background = host.background.for_class(Class::CatchUps);
-        Self { host: Host { background, ..host.in_background() }, exchange, state: BulkShuffle::None }
+        let host = Host { background: host.background.for_class(Class::CatchUps), ..host.in_background() };
+        let lane = |kind| Lane { kind, exchange: exchanges[kind as usize].clone(), state: BulkShuffle::None };
+        Self { host, lanes: ShuffleLane::ALL.map(lane), large: BTreeSet::new() }
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, BulkShuffle::None)
+        self.lanes.iter().all(|lane| matches!(lane.state, BulkShuffle::None))
     }
 
-    pub fn is_under_way(&self) -> bool {
-        matches!(self.state, BulkShuffle::UnderWay(_))
+    /// See [`BulkShuffleStatus::is_under_way`].
+    pub fn is_under_way(&self) -> [bool; ShuffleLane::ALL.len()] {
+        self.lanes.each_ref().map(|lane| matches!(lane.state, BulkShuffle::UnderWay(_)))
+    }
+
+    /// The lane with a bulk shuffle that has to arrive before any more of a view's output can be emitted.
+    pub(super) fn awaited_by(&self, id: RelationId, view: &View, queues: &OutputQueues) -> Option<ShuffleLane> {
+        let is_large = self.large.contains(&id) || queues.large.contains(&id);
+        Some(view.shipped_by().unwrap_or(lane_for(view, is_large))).filter(|&lane| self.is_under_way()[lane as usize])
     }
 
     /// Is ready when a bulk shuffle arrives, or fails.
     pub fn poll(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        let BulkShuffle::UnderWay(task) = &mut self.state else { return Poll::Pending };
-        Poll::Ready(ready!(task.poll_unpin(context)).map(|received| self.state = BulkShuffle::Arrived(received)))
+        let mut outcome = Poll::Pending;
+        for lane in &mut self.lanes {
+            if let BulkShuffle::UnderWay(task) = &mut lane.state
+                && let Poll::Ready(received) = task.poll_unpin(context)?
+            {
+                (lane.state, outcome) = (BulkShuffle::Arrived(received), Poll::Ready(Ok(())));
+            }
+        }
+        outcome
     }
 
-    /// Ingests the last bulk shuffle and begins the next, as far as the status of `all` workers allows, at the end of `epoch`.
+    /// Ingests bulk shuffles and begins the next, as far as the status of `all` workers allows, at the end of `epoch`.
     pub fn advance(&mut self, all: BulkShuffleStatus, epoch: Epoch, lags: &Lags, views: &mut Views, state: &mut State) {
-        if all.is_under_way {
-            return;
+        let is_free = |lane: &&mut Lane| !all.is_under_way[lane.kind as usize];
+        for lane in self.lanes.iter_mut().filter(is_free) {
+            if let BulkShuffle::Arrived(received) = std::mem::replace(&mut lane.state, BulkShuffle::None) {
+                received.ingest(lane.kind, epoch, views, state);
+            }
         }
-        if let BulkShuffle::Arrived(received) = std::mem::replace(&mut self.state, BulkShuffle::None) {
-            received.ingest(epoch, views, state);
+        for lane in self.lanes.iter_mut().filter(is_free) {
+            let waiting = views.iter().filter(|(_, view)| view.build.is_some() && view.shipped_by().is_none());
+            let members = waiting.filter(|(id, view)| lane_for(view, all.large.contains(id)) == lane.kind);
+            let members = BTreeSet::from_iter(members.map(|(&id, _)| id));
+            if !members.is_disjoint(&all.due) {
+                lane.begin(&self.host, &members, lags, views, state);
+            }
         }
-        if all.is_wanted {
-            self.state = BulkShuffle::UnderWay(self.begin(lags, views, state));
-        }
+        self.large = all.large;
     }
+}
 
-    fn begin(&self, lags: &Lags, views: &mut Views, state: &State) -> BoxFuture<'static, Result<Received>> {
+fn lane_for(view: &View, is_large: bool) -> ShuffleLane {
+    if is_large { view.large_lane() } else { ShuffleLane::Small }
+}
+
+impl Lane {
+    /// Begins a bulk shuffle of the views that are its `members`.
+    fn begin(&mut self, host: &Host, members: &BTreeSet<RelationId>, lags: &Lags, views: &mut Views, state: &State) {
         let (mut outgoing, mut graphs) =
             (Vec::from_iter((0..self.exchange.workers).map(|_| VecDeque::new())), BTreeMap::new());
-        let mut memory_bytes = self.host.tuning.sizes.flush_bytes / IN_MEMORY_PART;
-        let unfinished = views.values().filter(|view| view.build.is_some()).count().max(1) as u32;
-        for (&id, view) in views.iter_mut().filter(|(_, view)| view.build.is_some()) {
+        let unfinished = || views.iter().filter(|(_, view)| view.build.is_some());
+        let unflushed_bytes = unfinished().map(|(&id, _)| state.unflushed_bytes_of(id)).sum();
+        let memory_bytes = host.tuning.small_shuffle_bytes().saturating_sub(unflushed_bytes);
+        let unfinished_count = unfinished().count() as u32;
+        for (&id, view) in views.iter_mut().filter(|(id, _)| members.contains(id)) {
             let spare_time = match view.overrun() {
-                Some(_) => EpochBudget::for_rejoining(&self.host),
-                None => EpochBudget::for_joining(&self.host) / unfinished,
+                Some(_) => EpochBudget::for_rejoining(host),
+                None => EpochBudget::for_joining(host) / unfinished_count,
             };
-            view.ship(state, lags, spare_time).into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
+            let pieces = view.ship(self.kind, state, lags, spare_time);
+            pieces.into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
             graphs.insert(id, view.graph.clone());
-            memory_bytes = memory_bytes.saturating_sub(state.unflushed_bytes_of(id));
         }
-        let (host, exchange, writer) = (self.host.clone(), self.exchange.clone(), state.run_writer());
         // Each round waits for all workers, and in the background for their steps too. Only bulk is worth that.
         let is_bulk = outgoing.iter().flatten().map(Piece::bytes).sum::<u64>() > memory_bytes;
-        let pool = if is_bulk { self.host.background.clone() } else { (&self.host.storing).into() };
-        run_on(pool, Transfer { host, exchange, writer, graphs, outgoing, memory_bytes }.run()).boxed()
+        let pool = if is_bulk { host.background.clone() } else { (&host.storing).into() };
+        let (host, exchange, writer) = (host.clone(), self.exchange.clone(), state.run_writer());
+        let transfer = Transfer { host, exchange, writer, graphs, outgoing, memory_bytes };
+        self.state = BulkShuffle::UnderWay(run_on(pool, transfer.run()));
     }
 }
 
 impl Received {
     /// Leaves out the views that have been dropped, rebuilt or recalled meanwhile, as every worker does.
-    fn ingest(self, epoch: Epoch, views: &mut Views, state: &mut State) {
-        let is_awaited = |id: &ArrangementId| {
-            views.get(&id.relation).and_then(|view| view.build.as_ref()).is_some_and(|build| build.shipped.is_some())
-        };
+    fn ingest(self, lane: ShuffleLane, epoch: Epoch, views: &mut Views, state: &mut State) {
+        let is_member = |view: &View| view.shipped_by() == Some(lane);
+        let is_awaited = |id: &ArrangementId| views.get(&id.relation).is_some_and(is_member);
         match self {
             Self::InMemory(blocks) => {
                 blocks.into_iter().filter(|(id, _)| is_awaited(id)).for_each(|(id, it)| state.append(id, epoch, it))
@@ -130,7 +168,8 @@ impl Received {
                 traces.into_iter().filter(|(id, _)| is_awaited(id)).for_each(|(id, it)| state.ingest(id, epoch, it))
             }
         }
-        views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.ingest());
+        let members = views.values_mut().filter(|view| is_member(view));
+        members.flat_map(|view| &mut view.build).for_each(|build| build.ingest());
     }
 }
 

@@ -16,6 +16,7 @@ mod definitions;
 mod evolve;
 mod fusion;
 mod hot_state;
+mod output_queues;
 mod pacing;
 mod rebuild;
 mod refills;
@@ -44,7 +45,7 @@ use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{BulkShuffleStatus, Exchange};
+use crate::exchange::{BulkShuffleStatus, Exchange, ShuffleLane};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
@@ -53,6 +54,7 @@ use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::fusion::Fusions;
 use crate::runtime::hot_state::HotState;
+use crate::runtime::output_queues::OutputQueues;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
@@ -114,12 +116,13 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs and bulk shuffles each have their own
-    /// `peers`, in that order.
+    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs use `peers`, and each [`ShuffleLane`] has
+    /// its own `shuffle_peers`.
     pub async fn open(
         host: Host,
         assignment: Assignment,
-        peers: [Arc<dyn Peers>; 2],
+        peers: Arc<dyn Peers>,
+        shuffle_peers: [Arc<dyn Peers>; ShuffleLane::ALL.len()],
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
@@ -127,8 +130,8 @@ impl Dataflow {
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
-        let [exchange, for_bulk_shuffles] =
-            peers.map(|peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() });
+        let exchange_with = |peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
+        let (exchange, for_bulk_shuffles) = (exchange_with(peers), shuffle_peers.map(exchange_with));
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
@@ -247,7 +250,7 @@ impl Dataflow {
     pub async fn idle(&mut self) -> Result<()> {
         loop {
             self.scheduler.launch(&mut self.views, &self.state);
-            if !self.hurried && !self.shipper.is_under_way() && self.scheduler.wants_barrier(&self.views, &self.state) {
+            if !self.hurried && self.wants_barrier() {
                 self.hurried = true;
                 return Ok(());
             }
@@ -258,6 +261,16 @@ impl Dataflow {
                 arrived = poll_fn(|context| self.shipper.poll(context)) => arrived?,
             }
         }
+    }
+
+    /// Whether a barrier now would bring the end of a stage nearer, or begin a full bulk shuffle.
+    fn wants_barrier(&self) -> bool {
+        let queues = OutputQueues::of(&self.views, self.host.tuning);
+        self.views.iter().any(|(&id, view)| {
+            let fills_shuffle = queues.large.contains(&id) && queues.has_enough_with(view);
+            (fills_shuffle || self.scheduler.ends_stage(view, &self.state))
+                && self.shipper.awaited_by(id, view, &queues).is_none()
+        })
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -420,9 +433,10 @@ impl Dataflow {
                 outcome?;
             }
         }
-        let is_wanted = self.scheduler.wants_bulk_shuffle(&self.views, barrier.commit);
-        let all =
-            self.exchange.agree(BulkShuffleStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
+        let queues = OutputQueues::of(&self.views, self.host.tuning);
+        let due = queues.due(&self.views, &self.scheduler.lags, barrier.commit, self.scheduler.are_steps_running());
+        let own = BulkShuffleStatus { is_under_way: self.shipper.is_under_way(), large: queues.large, due };
+        let all = self.exchange.agree(own).await?;
         self.shipper.advance(all, barrier.epoch, &self.scheduler.lags, &mut self.views, &mut self.state);
         Ok(())
     }

@@ -6,7 +6,7 @@
 //! behind scans no further, so one that can't keep up makes no progress, and is refused before its backlog is large.
 //!
 //! Steps give way to epochs in the worker's executor. Two things keep them from starting: a full
-//! cluster or a late commit; and the output that waits for a [bulk shuffle](super::bulk_shuffle), which is bounded.
+//! cluster or a late commit; and the [`OutputQueues`], which are bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -29,18 +29,13 @@ use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::request::{start_shared_scan, start_step};
+use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
 use crate::runtime::{companions, split};
-use crate::{Caller, Host, Tuning, shard};
+use crate::{Caller, Host, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// A bulk shuffle is wanted once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
-const FLUSHES_PER_BULK_SHUFFLE: u64 = 4;
-/// Steps go on until this many bulk shuffles' worth waits, which gives the bulk shuffle before it time to arrive.
-const MAX_WAITING_BULK_SHUFFLES: u64 = 2;
-/// Output of less than a bulk shuffle's worth over this is shipped at every commit. More may wait for up to two seconds.
-const SMALL_PART: u64 = 128;
 /// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MAX_CONCURRENT_STEPS: usize = 16;
 /// While a view can scan, it does so for this many times as long as it has spent catching up.
@@ -64,8 +59,6 @@ pub(crate) struct Scheduler {
     pub lags: Lags,
     running: Vec<Running>,
     next_ticket: Ticket,
-    /// The last epoch at whose end no output waited for a bulk shuffle.
-    shipped_through: Epoch,
     /// The view that last had a turn.
     turn: RelationId,
 }
@@ -116,7 +109,6 @@ impl Scheduler {
             lags: Lags::new(start),
             running: Vec::new(),
             next_ticket: 0,
-            shipped_through: start,
             turn: RelationId::UNIT,
         }
     }
@@ -125,9 +117,8 @@ impl Scheduler {
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
-        if output_bytes(views).is_none() {
-            self.shipped_through = barrier.epoch;
-        }
+        let shipped = views.values_mut().filter(|view| view.output_bytes().is_none());
+        shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
     }
 
@@ -141,17 +132,22 @@ impl Scheduler {
         let may_step =
             |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || views[id].build.iter().all(goes_on);
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
-        let is_full = output_bytes(views) >= Some(MAX_WAITING_BULK_SHUFFLES * self.bulk_shuffle_bytes());
-        if !self.allowance.starts_steps || is_full {
+        if !self.allowance.starts_steps {
             return;
         }
+        let queues = OutputQueues::of(views, self.host.tuning);
         loop {
             let scanner = self.idle_scanner();
             let choose_if = |id: RelationId, has_room: bool| {
                 let may_scan = scanner.is_some() || has_room;
-                let (view, scan) = (&views[&id], || self.scan(&views[&id], state));
+                let max_bytes = match queues.credit(id, &views[&id]) {
+                    Credit::Ordinary => usize::MAX,
+                    Credit::Small(bytes) if self.running.iter().all(|running| running.view != id) => bytes,
+                    Credit::Small(_) | Credit::None => return None,
+                };
+                let (view, scan) = (&views[&id], || self.scan(&views[&id], state, max_bytes));
                 let must_scan = !view.build.as_ref()?.scan_time_owed.is_zero() && scan().is_some();
-                let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state)).flatten();
+                let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state, max_bytes)).flatten();
                 Some((id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
             let choose = |id| choose_if(id, self.has_slot_for(id));
@@ -173,11 +169,14 @@ impl Scheduler {
             self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             let mut steps = vec![(id, choice)];
+            let has_credit = |id: RelationId| queues.credit(id, &views[&id]) == Credit::Ordinary;
             if let (_, Choice { flow, ref partitions, max_rows: max_rows @ 1.., is_split: false }) = steps[0]
                 && scanner.is_none()
                 && rank.is_none()
+                && has_credit(id)
             {
-                let candidates = after(&unfinished, id).filter(|other| self.may_scan(&views[other], state));
+                let candidates =
+                    after(&unfinished, id).filter(|other| has_credit(*other) && self.may_scan(&views[other], state));
                 let companions = companions::choose(views, (id, flow), partitions, candidates).into_iter();
                 let choice = |(id, flow, partitions)| (id, Choice { flow, partitions, max_rows, is_split: false });
                 steps.extend(companions.map(choice));
@@ -265,35 +264,14 @@ impl Scheduler {
         outcome
     }
 
-    /// Whether the finished steps are to be shipped now: they are enough, or no more will follow soon, or the epoch commits
-    /// and they are few or have waited long. The last bounds what a crash undoes.
-    pub fn wants_bulk_shuffle(&self, views: &Views, is_commit: bool) -> bool {
-        let ends_scan = |view: &View| {
-            view.backfills().any(|(_, it)| it.output_bytes().is_some())
-                && view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()))
-        };
-        let is_enough = |bytes| {
-            bytes >= self.bulk_shuffle_bytes()
-                || is_commit
-                    && (bytes < self.bulk_shuffle_bytes() / SMALL_PART || self.shipped_through <= self.lags.ripe())
-                || self.running.is_empty()
-        };
-        output_bytes(views).is_some_and(is_enough) || views.values().any(ends_scan)
+    pub fn are_steps_running(&self) -> bool {
+        !self.running.is_empty()
     }
 
-    /// Whether a barrier now would bring the end of a stage nearer, or begin a full bulk shuffle.
-    pub fn wants_barrier(&self, views: &Views, state: &State) -> bool {
-        let ends_stage = |view: &View| {
-            let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
-            view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
-        };
-        views.values().any(ends_stage) || output_bytes(views) >= Some(self.bulk_shuffle_bytes())
-    }
-
-    /// The output that is worth a bulk shuffle, in bytes. Each bulk shuffle is a run, which later stages must merge
-    /// with all others.
-    fn bulk_shuffle_bytes(&self) -> u64 {
-        (FLUSHES_PER_BULK_SHUFFLE * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
+    /// Whether a barrier now would bring the end of a view's stage nearer.
+    pub fn ends_stage(&self, view: &View, state: &State) -> bool {
+        let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
+        view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
     }
 
     /// Twice as many as threads, as none is started during an epoch.
@@ -336,8 +314,8 @@ impl Scheduler {
 
     /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;
     /// but while the last catch-up is being shipped they only finish the present pass, as output would pile up, and one
-    /// step later on costs less than many.
-    fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
+    /// step later on costs less than many. Their changes have about `max_bytes` at most.
+    fn catch_up(&self, view: &View, state: &State, max_bytes: usize) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none() && !build.is_held)?;
         let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
         let awaits_bulk_shuffle = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
@@ -367,8 +345,10 @@ impl Scheduler {
             rows as usize,
             1.0,
         ));
-        let count = partitions_with(self.host.tuning.step_rows, rows, backfill)
-            .min(backfill.progress().partitions().len().div_ceil(shards));
+        let changes = view.graph.flows[flow].inputs.iter().map(|&input| state.changes_since(input, epoch));
+        let max_rows = changes.map(|changes| changes.rows_in(max_bytes)).fold(self.host.tuning.step_rows, usize::min);
+        let count =
+            partitions_with(max_rows, rows, backfill).min(backfill.progress().partitions().len().div_ceil(shards));
         // A partition that is in a chunked catch-up has a step to itself.
         let is_chunked = |partition: &Partition| backfill.ahead().get(*partition).is_in_chunked_catch_up();
         let partitions = match behind.next_if(is_chunked) {
@@ -387,8 +367,8 @@ impl Scheduler {
             && !view.backfills().any(is_overdue)
     }
 
-    /// The next partitions to scan, if the view may, and its rate limit allows any rows.
-    fn scan(&self, view: &View, state: &State) -> Option<Choice> {
+    /// The next partitions to scan, if the view may, and its rate limit allows any rows. Those have about `max_bytes` at most.
+    fn scan(&self, view: &View, state: &State, max_bytes: usize) -> Option<Choice> {
         let build = view.build.as_ref().filter(|_| self.may_scan(view, state))?;
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
@@ -398,13 +378,14 @@ impl Scheduler {
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
             // Large steps add up more rows before they send them. So there are no more than it takes to fill the slots.
-            let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
+            let (step_rows, batch_rows) =
+                (self.host.tuning.step_rows.min(input.rows_in(max_bytes)), self.host.tuning.batch_rows);
             let max_rows =
                 (all_rows as usize / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
-            let may_split = allowance == usize::MAX
+            let may_split = allowance.min(max_bytes) == usize::MAX
                 && flow.operator.cut() == Cut::Anywhere
                 && !self.running.iter().any(|running| running.is_split);
             let sizes = unscanned()
@@ -536,9 +517,4 @@ fn after(views: &[RelationId], last: RelationId) -> impl Iterator<Item = Relatio
 
 fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
     views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
-}
-
-/// The bytes that wait for a bulk shuffle, if any steps do.
-fn output_bytes(views: &Views) -> Option<u64> {
-    views.values().flat_map(View::backfills).filter_map(|(_, it)| it.output_bytes()).reduce(|sum, bytes| sum + bytes)
 }

@@ -21,7 +21,7 @@ use seamline_store::{ArrangementId, State};
 
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
-use crate::exchange::Piece;
+use crate::exchange::{Piece, ShuffleLane};
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget};
 use crate::host::run_on;
@@ -54,9 +54,11 @@ pub(crate) struct Build {
     stopped_in: Epoch,
     /// Whether the last report said that the stage is done.
     pub was_done: bool,
-    /// While the bulk shuffle that is under way is to be ingested for it: whether its steps had caught up as that began.
-    pub shipped: Option<bool>,
-    /// The same, of the last bulk shuffle that was ingested.
+    /// While a bulk shuffle is to be ingested for it: the lane, and whether its steps had caught up as that began.
+    shipped: Option<(ShuffleLane, bool)>,
+    /// The last epoch at whose end none of its output waited for a bulk shuffle.
+    pub shipped_through: Epoch,
+    /// Whether its steps had caught up as the last bulk shuffle began that was ingested for it.
     was_caught_up: bool,
     /// The pass that is under way, once its last stage has been scanned.
     pub pass: Option<Pass>,
@@ -85,7 +87,7 @@ impl Build {
 
     /// Counts the bulk shuffle that was under way as emitted.
     pub fn ingest(&mut self) {
-        self.was_caught_up = self.shipped.take().unwrap_or_default();
+        self.was_caught_up = self.shipped.take().is_some_and(|(_, was_caught_up)| was_caught_up);
         self.backfills.values_mut().for_each(Backfill::ingest);
     }
 
@@ -188,18 +190,33 @@ impl View {
         self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
     }
 
+    /// The bytes that wait for a bulk shuffle, if any of its steps do.
+    pub fn output_bytes(&self) -> Option<u64> {
+        self.backfills().filter_map(|(_, it)| it.output_bytes()).reduce(|sum, bytes| sum + bytes)
+    }
+
+    /// The lane that its output takes if that is large.
+    pub fn large_lane(&self) -> ShuffleLane {
+        if self.is_new() { ShuffleLane::Backfills } else { ShuffleLane::CatchUps }
+    }
+
+    /// The lane of the bulk shuffle that is to be ingested for it, if any is.
+    pub fn shipped_by(&self) -> Option<ShuffleLane> {
+        self.build.as_ref()?.shipped.map(|(lane, _)| lane)
+    }
+
     /// Hands its finished steps' output to a bulk shuffle.
     ///
     /// The steps have *caught up* if they lack only the latest epochs, or if they have just finished a [`Pass`] that took no
     /// more than `spare_time`. A busy worker has too little idle time for the first, however cheap the view is.
-    pub fn ship(&mut self, state: &State, lags: &Lags, spare_time: Duration) -> Vec<Piece> {
+    pub fn ship(&mut self, lane: ShuffleLane, state: &State, lags: &Lags, spare_time: Duration) -> Vec<Piece> {
         let Some(build) = &self.build else { return Vec::new() };
         let has_reached = |epoch| self.is_at_last_stage() && self.has_stepped_through(state, epoch);
         let ends_pass = has_reached(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default());
         let is_current = has_reached(lags.settled());
         let build = self.build.as_mut().expect("just seen");
         let ended = ends_pass.then(|| build.pass.replace(Pass { through: lags.sealed(), time: Duration::ZERO }));
-        build.shipped = Some(is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time));
+        build.shipped = Some((lane, is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time)));
         build.backfills.values_mut().flat_map(Backfill::ship).collect()
     }
 

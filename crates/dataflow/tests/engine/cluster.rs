@@ -19,7 +19,7 @@ use seamline_core::expr::Selection;
 use seamline_core::plan::Plan;
 use seamline_core::write::{Put, Write};
 use seamline_core::*;
-use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
+use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, ShuffleLane, Tuning};
 use seamline_model::{self as model, Ops, Row};
 use seamline_store::{Bucket, Catalogs, Sizes, Store};
 use serde::Serialize;
@@ -130,8 +130,9 @@ impl Cluster {
         self.ownership = Ownership::new((0..self.partition_count).map(|_| self.rng.random_range(0..workers)).collect());
         self.network = Arc::new(Network { hosts: (0..workers).map(|_| self.host()).collect(), ..Network::default() });
 
-        let [for_epochs, for_bulk_shuffles] = [(); 2].map(|()| Link::mesh(&self.network, workers));
-        for (me, links) in for_epochs.into_iter().zip(for_bulk_shuffles).enumerate() {
+        let mut lanes = ShuffleLane::ALL.map(|_| Link::mesh(&self.network, workers).into_iter());
+        for (me, for_epochs) in Link::mesh(&self.network, workers).into_iter().enumerate() {
+            let for_shuffles = lanes.each_mut().map(|links| links.next().unwrap());
             let assignment = Assignment {
                 generation: self.generation,
                 me,
@@ -140,7 +141,8 @@ impl Cluster {
                 commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
             };
             let host = self.network.hosts[me].clone();
-            self.workers.push(Dataflow::open(host, assignment, links.into(), self.network.clone()).await.unwrap());
+            self.workers
+                .push(Dataflow::open(host, assignment, for_epochs, for_shuffles, self.network.clone()).await.unwrap());
         }
         self.look_at_scans();
     }

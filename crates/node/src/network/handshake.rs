@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::Connection;
 
 /// The digits are the version of all messages between nodes.
-const PROTOCOL: [u8; 8] = *b"SNET0015";
+const PROTOCOL: [u8; 8] = *b"SNET0016";
 
 #[derive(Clone, Copy)]
 pub(super) enum Side {

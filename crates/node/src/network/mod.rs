@@ -20,6 +20,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Introduction, Transfer};
 use seamline_core::{Error, Generation, Incarnation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
+use seamline_dataflow::ShuffleLane;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -81,7 +82,19 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Lane {
     Epochs,
-    BulkShuffles,
+    BulkShuffles(ShuffleLane),
+}
+
+impl Lane {
+    pub(crate) const COUNT: usize = 1 + ShuffleLane::ALL.len();
+
+    /// Its place among all lanes.
+    pub(crate) fn index(self) -> usize {
+        match self {
+            Self::Epochs => 0,
+            Self::BulkShuffles(lane) => 1 + lane as usize,
+        }
+    }
 }
 
 /// The peers with which a link has lately fallen silent.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::catalog::Definition;
 use seamline_core::{Barrier, Catalog, Epoch, RelationId, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
+use seamline_dataflow::{Assignment, Dataflow, Host, Peers, Scans, ShuffleLane};
 use seamline_store::Pool;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -42,7 +42,7 @@ pub(super) struct WorkerAssignment {
     pub(super) prepared: Prepared,
     pub(super) producers: Producers,
     /// For each [`Lane`].
-    pub(super) arrivals: [Arrivals; 2],
+    pub(super) arrivals: [Arrivals; Lane::COUNT],
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
     /// That of the last epoch, once a stream has opened here or an epoch has changed it. No commit has a later one.
@@ -62,7 +62,7 @@ impl WorkerAssignment {
         let leader = Reporter(terms.generation, leader);
         let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
         let (barriers, to_run) = mpsc::unbounded_channel();
-        let (arrivals, arriving) = Arrivals::for_both_lanes(me);
+        let (arrivals, arriving) = Arrivals::for_all_lanes(me);
         let assignment = Arc::new(Self {
             inbox: Inbox::new(terms.epoch(), &worker.host, worker.inflow.clone(), leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
@@ -154,17 +154,20 @@ impl WorkerAssignment {
         host: &Host,
         world: &Environment,
         calls: Arc<Calls>,
-        arriving: [Arriving; 2],
+        arriving: [Arriving; Lane::COUNT],
     ) -> Result<(Dataflow, Arc<Mesh>)> {
-        let [epochs, bulk_shuffles] = arriving;
-        let (epochs, bulk_shuffles) = futures::try_join!(
+        let [epochs, small, catch_ups, backfills] = arriving;
+        let (epochs, small, catch_ups, backfills) = futures::try_join!(
             Mesh::connect(self, world, Lane::Epochs, epochs),
-            Mesh::connect(self, world, Lane::BulkShuffles, bulk_shuffles)
+            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::Small), small),
+            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::CatchUps), catch_ups),
+            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::Backfills), backfills)
         )?;
+        let bulk_shuffles = [small, catch_ups, backfills].map(|mesh| Arc::new(mesh) as Arc<dyn Peers>);
         let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
         let epochs = Arc::new(epochs);
-        Ok((Dataflow::open(host.clone(), assignment, [epochs.clone(), Arc::new(bulk_shuffles)], calls).await?, epochs))
+        Ok((Dataflow::open(host.clone(), assignment, epochs.clone(), bulk_shuffles, calls).await?, epochs))
     }
 
     async fn run(

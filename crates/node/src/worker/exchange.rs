@@ -41,9 +41,9 @@ pub(super) struct Arrivals(Vec<mpsc::UnboundedSender<Link>>);
 pub(super) type Arriving = Vec<mpsc::UnboundedReceiver<Link>>;
 
 impl Arrivals {
-    pub(super) fn for_both_lanes(me: WorkerIndex) -> ([Self; 2], [Arriving; 2]) {
-        let [first, second] = [(); 2].map(|()| (0..me).map(|_| mpsc::unbounded_channel()).unzip());
-        ([Self(first.0), Self(second.0)], [first.1, second.1])
+    pub(super) fn for_all_lanes(me: WorkerIndex) -> ([Self; Lane::COUNT], [Arriving; Lane::COUNT]) {
+        let mut lanes: [(_, Arriving); _] = std::array::from_fn(|_| (0..me).map(|_| mpsc::unbounded_channel()).unzip());
+        (lanes.each_mut().map(|(senders, _)| Self(std::mem::take(senders))), lanes.map(|(_, arriving)| arriving))
     }
 
     pub(super) fn deliver(&self, from: WorkerIndex, link: Link) {

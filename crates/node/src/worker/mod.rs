@@ -264,7 +264,7 @@ impl Shared {
     async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
         match purpose {
             Purpose::Exchange(generation, from, lane) => {
-                self.assignment_in(generation).await?.arrivals[lane as usize].deliver(from, link)
+                self.assignment_in(generation).await?.arrivals[lane.index()].deliver(from, link)
             }
             Purpose::Produce(generation, table, name, age) => {
                 self.host_producer(generation, (table, name), age, link).await?
