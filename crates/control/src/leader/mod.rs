@@ -126,7 +126,7 @@ impl Leader {
         catalog: Catalog,
     ) -> Self {
         Self {
-            roster: Roster::new(commit.iter().flat_map(|commit| &commit.members).map(|member| member.name.clone())),
+            roster: Roster::new(commit.is_some()),
             placer: Placer::new(settings.second_homes),
             me,
             settings,

@@ -45,18 +45,22 @@ pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
+    /// From when on the workers that followed an earlier leader have had time to report their reads.
+    readers_known_at: Duration,
     pub(crate) health: Health,
     reachability: Reachability,
 }
 
 impl Roster {
-    /// `expected` are workers that may be reading any commit, for all that a new leader knows.
-    pub(crate) fn new(expected: impl Iterator<Item = String>) -> Self {
+    /// If the cluster `has_commits`, workers may be reading any of them. Not all such workers are members, so a new leader can't tell
+    /// when it has heard from the last.
+    pub(crate) fn new(has_commits: bool) -> Self {
         Self {
             nodes: BTreeMap::new(),
             health: Health::new(),
             reachability: Reachability::default(),
-            absent: expected.map(|name| (name, (Reads::default(), Duration::ZERO))).collect(),
+            absent: BTreeMap::new(),
+            readers_known_at: if has_commits { ABSENCE } else { Duration::ZERO },
         }
     }
 
@@ -273,6 +277,6 @@ impl Roster {
     pub(crate) fn reads(&self, now: Duration) -> Reads {
         let present = self.readers().into_iter().map(|link| &self.nodes[&link].reads);
         let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(reads, _)| reads);
-        present.chain(absent).cloned().reduce(Reads::and).unwrap_or_default()
+        present.chain(absent).cloned().reduce(Reads::and).filter(|_| now >= self.readers_known_at).unwrap_or_default()
     }
 }

@@ -110,9 +110,7 @@ fn the_cancel_of_an_undone_load_spares_the_relation_that_gets_its_id_next() {
     assert_eq!(story.committed.iter().count(), 1, "{:?}", story.trace);
 }
 
-/// A known issue. A new leader waits only for the last commit's members to tell it what they are reading.
 #[test]
-#[should_panic(expected = "its objects may be collected")]
 fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
     let mut story = Story::running(true);
     let from = |floor| ToLeader::Reads(Reads { floor: Epoch(floor), ..Reads::default() });
