@@ -14,6 +14,7 @@ use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, Relatio
 
 use self::eta::Eta;
 use crate::catalog::{indexes, seeds};
+use crate::load::headway::Headway;
 use crate::load::waits::{self, Obstacle, Wait};
 use crate::load::{DataEpoch, Entrant, Load};
 
@@ -91,6 +92,8 @@ pub(crate) struct Conditions {
     pub(crate) is_first: bool,
     /// Whether that generation has yet to clear its backlog.
     pub(crate) is_recovering: bool,
+    /// Whether backfills are held up by a fault: they repeat what a recovery has undone, or a commit is late.
+    pub(crate) is_disturbed: bool,
     /// The epoch, if it was a data epoch.
     pub(crate) data_epoch: Option<DataEpoch>,
     /// How long the last data epoch took.
@@ -144,13 +147,12 @@ struct Build {
     stage: u32,
     rows_scanned: u64,
     rows_total: u64,
-    /// The rows that its present stage has scanned.
-    stage_rows: u64,
     /// Whether it was seen backfilling, and no commit has had it whole since.
     is_new: bool,
     /// Whether that backfill brings back a view that was readable before. It is never refused for waiting too long.
     is_rebuild: bool,
     eta: Eta,
+    headway: Headway,
     wait: Wait,
 }
 
@@ -158,15 +160,13 @@ impl Build {
     /// Takes all workers' reports of a view that is backfilling. Returns whether its scan has moved on.
     fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, parts: &[&BuildProgress]) -> bool {
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
-        let stage_rows = sum(|part| part.stage_rows.0);
-        let has_moved = (stage, stage_rows) != (self.stage, self.stage_rows);
-        if !self.is_new || has_moved || self.wait.obstacle.is_none() && view.rate_limit.is_some() {
+        let has_moved = self.headway.note_scan(stage, sum(|part| part.stage_rows.0));
+        if has_moved || self.wait.obstacle.is_none() && view.rate_limit.is_some() {
             self.wait.restart();
         }
-        self.wait.note_backlog(sum(|part| part.waiting_rows));
         self.rows_scanned = sum(|part| part.rows_scanned);
         self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
-        (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
+        (self.stage, self.is_new) = (stage, true);
         self.eta.observe([conditions.elapsed, conditions.data_epoch_took], view.rate_limit, parts);
         has_moved
     }
@@ -210,28 +210,49 @@ impl Builds {
             let was_shed = parts[0].overrun == Some(Overrun::Overload);
             let awaits_upstream = is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out);
             let is_behind = parts.iter().any(|part| part.is_behind);
-            build.wait.obstacle = (awaits_upstream.then_some(Obstacle::Upstream))
-                .or(was_shed.then_some(Obstacle::NoRoom))
-                .or(is_behind.then_some(Obstacle::Behind))
-                .or((!is_ready && self.load.is_full() && view.rate_limit != Some(0)).then_some(Obstacle::NoRoom));
+            let is_paused = view.rate_limit == Some(0);
+            let obstacle = match () {
+                () if awaits_upstream => Some(Obstacle::Upstream),
+                () if was_shed || !is_ready && !is_paused && self.load.is_full() => Some(Obstacle::NoRoom),
+                () if parts.iter().any(|part| part.awaits_bulk_shuffle) => Some(Obstacle::Uploads),
+                () if is_behind && conditions.is_disturbed => Some(Obstacle::Faults),
+                () => is_behind.then_some(Obstacle::Behind),
+            };
+            build.wait.obstacle = obstacle;
             if !is_ready && build.advance(conditions, view, stage, &parts) && view.rate_limit.is_none() {
                 self.last_scan = Some((id, conditions.now));
             }
             build.is_rebuild |= view.is_being_repaired;
             let is_new = build.is_new && !build.is_rebuild;
-            let is_excused = if is_new {
-                // Whether it can keep up shows only once the other backfills leave it time.
-                let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
-                is_behind && (self.last_scan.is_some_and(competes) || build.wait.holds_its_ground())
-                    || self.load.is_full() && view.rate_limit == Some(0)
-            } else {
+            let waiting_rows = if is_done { 0 } else { parts.iter().map(|part| part.waiting_rows).sum() };
+            // A view that fails its trials has caught up before each, and is none the nearer for it.
+            if build.headway.note_backlog(conditions.elapsed, waiting_rows) && waiting_rows > 0 {
+                self.load.note_gain(id);
+                if is_new && !was_shed {
+                    build.wait.note_gain();
+                }
+            }
+            // Whether it can keep up shows only once the other backfills leave it time.
+            let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
+            let is_excused = match obstacle {
                 // It fails with its upstream, if at all, and then comes back with it.
-                build.is_rebuild || awaits_upstream || was_shed || self.load.is_full()
+                _ if !is_new => build.is_rebuild || awaits_upstream || was_shed || self.load.is_full(),
+                None => !is_ready,
+                Some(Obstacle::Upstream | Obstacle::Uploads | Obstacle::Faults) => true,
+                Some(Obstacle::NoRoom | Obstacle::Behind) => {
+                    is_behind && (self.last_scan.is_some_and(competes) || build.headway.holds_its_ground())
+                        || is_paused && self.load.is_full()
+                        || conditions.is_recovering
+                        || self.load.are_views_returning()
+                }
             };
-            let counts = conditions.counts && (is_ready || build.wait.obstacle.is_some());
-            build.wait.add(if counts { conditions.elapsed } else { Duration::ZERO }, is_new, is_excused);
+            match conditions.counts {
+                true if is_new && self.load.is_clearing_an_outage() => build.wait.add_aftermath(conditions.elapsed),
+                true => build.wait.add(conditions.elapsed, is_new, is_excused),
+                false => {}
+            }
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
-            if let Some(error) = hopeless.or(build.wait.refusal(is_new)) {
+            if let Some(error) = hopeless.or(build.wait.refusal(is_new, !is_ready)) {
                 build.wait = Wait::default();
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if build.wait.has_outlasted_its_backlog() {
@@ -279,14 +300,13 @@ impl Builds {
         trailing: &BTreeSet<RelationId>,
         reports: &[EpochReport],
     ) -> Vec<RelationId> {
-        // Only steady conditions show that there is no room for a view.
         if conditions.is_first {
             self.load.cancel_trial();
-            self.builds.values_mut().filter(|build| build.is_new).for_each(|build| build.wait.restart());
         }
         self.load.is_recovering = conditions.is_recovering;
-        let mut shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
-        self.load.is_overloaded = shed.any(|part| !self.is_new(part.view));
+        self.load.pass(conditions.elapsed);
+        let shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
+        self.load.set_displaced(shed.map(|part| part.view).filter(|&view| !self.is_new(view)).collect());
         let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };
         // A view that has got through its trial is in no report, and may yet be shed.
         for view in self.load.trial().views.difference(trailing) {
@@ -316,6 +336,11 @@ impl Builds {
     /// Whether a view was seen backfilling, and no commit has had it whole since.
     pub(crate) fn is_new(&self, view: RelationId) -> bool {
         self.builds.get(&view).is_some_and(|build| build.is_new)
+    }
+
+    /// Notes that a view's backfill starts from nothing.
+    pub(crate) fn start_over(&mut self, view: RelationId) {
+        self.builds.entry(view).and_modify(|build| build.headway = Headway::default());
     }
 
     /// Forgets the views that `catalog` doesn't have.
@@ -360,6 +385,7 @@ impl Builds {
             };
             let (throttled_by, eta_seconds) = match (&view.state, view.rate_limit) {
                 (ViewState::Queued, _) => (Some("upstream"), None),
+                (ViewState::Ready { .. }, _) if self.load.runaway() == Some(id) => (Some(Overrun::Time.name()), None),
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {

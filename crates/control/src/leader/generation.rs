@@ -108,8 +108,9 @@ pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
     /// When the last barrier that commits was sent, or else the generation started; and the uptime then.
     last_uptime: (Duration, Uptime),
+    began_at: Duration,
     /// The most uptime from one commit to the next. A longer gap is an outage, in which no subscriber can renew its lease.
-    max_uptime_step: Duration,
+    pub(crate) max_uptime_step: Duration,
     /// The members' links, in the order of `terms.workers`.
     pub(crate) links: Vec<LinkId>,
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
@@ -118,6 +119,8 @@ pub(crate) struct LiveGeneration {
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
+    /// The views whose backfills the running epoch starts.
+    starting: Vec<RelationId>,
     /// The views that the next barrier sheds.
     shed: Vec<RelationId>,
     /// That of the next data epoch.
@@ -161,12 +164,14 @@ impl LiveGeneration {
             throttled_by: None,
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
             max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
+            began_at: now,
             last_ran_at: now,
             protection: settings.protection,
             cadence: Cadence::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
+            starting: Vec::new(),
             shed: Vec::new(),
             trial: Trial::default(),
             unsound: BTreeSet::new(),
@@ -301,6 +306,11 @@ impl LiveGeneration {
     /// Whether the commit in flight has taken so long that work in the background is held back.
     fn is_stuck(&self, now: Duration) -> bool {
         self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
+    }
+
+    /// Whether the commit in flight has taken so long that the next is due.
+    fn is_late(&self, now: Duration) -> bool {
+        self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + MAX_PERIOD)
     }
 
     /// Whether a drop waits for a commit that is stuck.
@@ -564,8 +574,19 @@ impl LiveGeneration {
         let (is_first, keeps_reserve) =
             (self.cadence.next_epoch() == self.terms.epoch().next().next(), self.protection);
         let is_recovering = !self.recovery.is_over(now);
-        let conditions =
-            Conditions { now, elapsed, is_first, is_recovering, data_epoch, data_epoch_took, keeps_reserve, counts };
+        let is_disturbed = now < self.began_at + 2 * STUCK_AFTER || self.is_late(now);
+        take(&mut self.starting).into_iter().for_each(|view| builds.start_over(view));
+        let conditions = Conditions {
+            now,
+            elapsed,
+            is_first,
+            is_recovering,
+            is_disturbed,
+            data_epoch,
+            data_epoch_took,
+            keeps_reserve,
+            counts,
+        };
         // A generation's first data epoch has a backlog, and so would be no fair trial.
         let begin_trial = |entrants: &[Entrant]| {
             self.recovery.has_taken_data()
@@ -717,8 +738,7 @@ impl LiveGeneration {
             }
         }
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
-        let is_late = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + MAX_PERIOD);
-        let stops_new_views = self.protection && (is_late || self.is_full);
+        let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
@@ -729,6 +749,10 @@ impl LiveGeneration {
         };
         let prepared = if commit || data_epoch { None } else { self.start_prepared() };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
+        self.starting.extend(definitions.iter().filter_map(|definition| match definition {
+            Definition::SetState(view, ViewState::Backfilling { stage: 0 }) => Some(view),
+            _ => None,
+        }));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
         let barrier = Barrier {

@@ -11,10 +11,13 @@
 //! * **Admission.** A view that has caught up enters on trial, in an epoch that doesn't commit. The next barrier does, at once. It
 //!   sheds the view again unless the trial left the reserve, so no commit has had it readable.
 //! * **Shedding.** When the steady part of an epoch takes too long, the youngest views are on trial in the next. If that was an
-//!   accident, nothing comes of it. If not, they trail, and return by admission, ahead of any new view.
+//!   accident, nothing comes of it. If not, they trail, and return by admission.
+//! * **Reservation.** The spare time is kept for the views that were shed, for as long as they use it to get nearer. If none does,
+//!   it is not spare time that they lack, and new views may have it.
 //!
 //! [`waits`] says for how long a view may stay out.
 
+pub(crate) mod headway;
 pub(crate) mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +38,13 @@ const SAFE_LOAD: f64 = 0.5;
 const NEGLIGIBLE_SHARE: f64 = 0.02;
 /// A view that takes under one part in this many of the mean is never shed. All such views together take less than that part.
 const NEGLIGIBLE_PART: u32 = 10;
+
+/// For how much time with a reserve the views that were shed may all get no nearer, before their reservation lapses.
+const RESERVATION: Duration = Duration::from_secs(10);
+/// How many times as long as an outage its backlog may take to clear. That is enough at any load up to [`MAX_RETURN_LOAD`].
+const CLEARING_PER_OUTAGE: u32 = 9;
+/// An outage's backlog has been cleared once the cluster has had a reserve for this long. Its producers are back by then.
+const CLEARED_AFTER: Duration = Duration::from_secs(30);
 
 /// A data epoch that all workers have run.
 #[derive(Clone, Copy)]
@@ -70,8 +80,14 @@ pub(crate) struct Load {
     was_full: bool,
     /// For how much longer data epochs must be empty until the cluster is [quiet](Self::is_quiet).
     busy_for: Duration,
-    /// Whether a view that was readable has been shed, and has yet to return.
-    pub(crate) is_overloaded: bool,
+    /// The views that were readable, have been shed, and have yet to return.
+    displaced: BTreeSet<RelationId>,
+    /// What is left of their reservation.
+    reserved_for: Duration,
+    /// For how much longer a full cluster may be clearing the backlog of an outage.
+    clears_for: Duration,
+    /// For how long data epochs have left a reserve, since the last outage.
+    spare_for: Duration,
     /// Whether epochs are long for a new generation's backlog and cold caches. Views that were shed for those would only be later.
     pub(crate) is_recovering: bool,
     entrants: BTreeMap<RelationId, Entrant>,
@@ -82,7 +98,54 @@ pub(crate) struct Load {
 impl Load {
     /// Whether the background gets next to no time.
     pub(crate) fn is_full(&self) -> bool {
-        self.was_full || self.is_overloaded
+        self.was_full || self.is_reserved()
+    }
+
+    /// Whether the spare time is kept for views that were shed.
+    fn is_reserved(&self) -> bool {
+        !self.displaced.is_empty() && !self.reserved_for.is_zero()
+    }
+
+    /// Whether the cluster is full only as views are returning after an overload, which ends by itself.
+    pub(crate) fn are_views_returning(&self) -> bool {
+        self.is_reserved() && !self.was_full
+    }
+
+    /// Whether the cluster is full with the backlog of an outage.
+    pub(crate) fn is_clearing_an_outage(&self) -> bool {
+        self.was_full && !self.clears_for.is_zero()
+    }
+
+    /// The oldest view that was shed, if it gets no nearer although the others leave it most of the time.
+    pub(crate) fn runaway(&self) -> Option<RelationId> {
+        self.displaced.first().copied().filter(|_| !self.is_full() && self.steady < SAFE_LOAD)
+    }
+
+    /// Notes which views that were readable trail for having been shed.
+    pub(crate) fn set_displaced(&mut self, displaced: BTreeSet<RelationId>) {
+        if replace(&mut self.displaced, displaced) != self.displaced {
+            self.reserved_for = RESERVATION;
+        }
+    }
+
+    /// Notes that a view has gained on its backlog.
+    pub(crate) fn note_gain(&mut self, view: RelationId) {
+        if self.displaced.contains(&view) {
+            self.reserved_for = RESERVATION;
+        }
+    }
+
+    /// Notes that nothing was committed for so long.
+    pub(crate) fn note_outage(&mut self, length: Duration) {
+        (self.clears_for, self.spare_for) = (self.clears_for + length * CLEARING_PER_OUTAGE, Duration::ZERO);
+    }
+
+    /// Counts the time from one epoch to the next.
+    pub(crate) fn pass(&mut self, elapsed: Duration) {
+        self.spare_for = if self.was_full { Duration::ZERO } else { self.spare_for + elapsed };
+        self.reserved_for = self.reserved_for.saturating_sub(elapsed.min(self.spare_for));
+        let is_cleared = self.spare_for >= CLEARED_AFTER;
+        self.clears_for = if is_cleared { Duration::ZERO } else { self.clears_for.saturating_sub(elapsed) };
     }
 
     /// Whether there are no live changes, so that a trial would show nothing.
@@ -147,7 +210,7 @@ impl Load {
         self.steady = load.max(load.midpoint(self.steady));
 
         let before = replace(&mut self.last_took, took);
-        let before = if self.is_overloaded { took } else { before };
+        let before = if self.is_reserved() { took } else { before };
         let is_too_long = self.last_length > MAX_PERIOD && !self.is_recovering;
         let excess = if is_too_long { choose(took, MAX_LOAD, &times, catalog) } else { Vec::new() };
         let wider = if excess.is_empty() { Vec::new() } else { choose(took, SAFE_LOAD, &times, catalog) };
@@ -166,8 +229,12 @@ impl Load {
 
     /// The share of the time that one more view may take.
     fn room(&self, is_new: bool) -> f64 {
-        let load = if is_new && self.is_overloaded { 1.0 } else { self.steady };
-        (if is_new { MAX_LOAD } else { MAX_RETURN_LOAD } - load).max((1.0 - load) * NEGLIGIBLE_SHARE)
+        let max_load = match is_new {
+            true if self.is_reserved() => 0.0,
+            true => MAX_LOAD,
+            false => MAX_RETURN_LOAD,
+        };
+        (max_load - self.steady).max((1.0 - self.steady) * NEGLIGIBLE_SHARE)
     }
 }
 

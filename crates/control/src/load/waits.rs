@@ -4,12 +4,16 @@
 //! | --- | --- | --- |
 //! | new | refused after [`MAX_WAIT`] | refused after [`MAX_TRAILING`] |
 //! | ready | failed after [`MAX_TRAILING`] | built anew after [`MAX_DISPLACED`], and never failed |
+//!
+//! Each view has one clock. A new view's starts again when it makes [`Headway`](super::headway::Headway), and a ready view's when it is
+//! back. Nothing else resets it, so no series of faults puts a verdict off for ever. It stands still during an outage. While the
+//! backlog of that is cleared, a new view has as long as a ready one.
 
 use std::time::Duration;
 
 use seamline_core::{BuildProgress, Error, SqlState};
 
-/// How long a new view may go without scanning a row or becoming ready, unless only its rate limit holds it back.
+/// How long a new view may go without progress, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.
 pub(crate) const COMPETES_FOR: Duration = Duration::from_secs(10);
@@ -29,15 +33,20 @@ pub(crate) enum Obstacle {
     Behind,
     /// It reads a view that trails.
     Upstream,
-    /// It has failed a trial, or has been shed.
+    /// It has failed a trial or has been shed, or the cluster is full.
     NoRoom,
+    /// Its output waits for a bulk shuffle that takes long.
+    Uploads,
+    /// It is behind while the cluster recovers, or commits are late.
+    Faults,
 }
 
 impl Obstacle {
     /// What `throttled_by` shows.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Behind | Self::NoRoom => "live load",
+            Self::Behind | Self::NoRoom | Self::Faults => "live load",
+            Self::Uploads => "uploads",
             Self::Upstream => "upstream",
         }
     }
@@ -48,6 +57,12 @@ impl Obstacle {
             Self::Upstream => "a view that it reads has trailed. REFRESH it once that has caught up".into(),
             Self::NoRoom => "the cluster has had no room for it beside older views, whose freshness it would endanger. Add \
                              workers, drop views, or try again at a lower load"
+                .into(),
+            Self::Uploads => "its rows have not reached the store as fast as they were made. Check the workers' links to \
+                              the store and to each other, or keep fewer rows"
+                .into(),
+            Self::Faults => "recoveries or late commits have kept it from catching up. See seamline.nodes for their cause, \
+                             and try again once that is mended"
                 .into(),
             Self::Behind => {
                 "it has not kept up with the live changes in the time that the other views leave. Add workers, try again \
@@ -66,31 +81,17 @@ pub(crate) struct Wait {
     counted: Duration,
     total: Duration,
     next_attempt: Duration,
-    /// The most changes that have waited for it.
-    most_waiting_rows: u64,
-    /// The `total` when that last rose.
-    grew_at: Duration,
 }
 
 impl Wait {
-    /// Starts it anew, as when a new view has scanned more rows, or is held back by nothing but its rate limit.
+    /// Starts it anew, as when a new view has made progress, or is held back by nothing but its rate limit.
     pub fn restart(&mut self) {
-        (self.counted, self.total, self.most_waiting_rows) = Default::default();
+        (self.counted, self.total) = Default::default();
     }
 
-    /// Notes a new view's backlog. It has made progress whenever that has shrunk by a quarter.
-    pub fn note_backlog(&mut self, waiting_rows: u64) {
-        if (1..self.most_waiting_rows / 4 * 3).contains(&waiting_rows) && self.obstacle == Some(Obstacle::Behind) {
-            (self.counted, self.most_waiting_rows) = Default::default();
-        }
-        if waiting_rows > self.most_waiting_rows {
-            (self.most_waiting_rows, self.grew_at) = (waiting_rows, self.total);
-        }
-    }
-
-    /// Whether its backlog has long stopped growing. However slow it is then, as behind a slow store, it doesn't lack room.
-    pub fn holds_its_ground(&self) -> bool {
-        self.most_waiting_rows > 0 && self.total >= self.grew_at + LASTING
+    /// Notes that a new view has gained on its backlog. One that keeps losing what it gains still has only [`MAX_TRAILING`].
+    pub fn note_gain(&mut self) {
+        self.counted = Duration::ZERO;
     }
 
     /// Counts more time spent waiting.
@@ -100,14 +101,24 @@ impl Wait {
         self.counted += if is_excused { elapsed.mul_f64(excused_part) } else { elapsed };
     }
 
+    /// Counts time for which a new view has waited for the backlog of an outage. [`MAX_DISPLACED`] of that uses up its wait.
+    pub fn add_aftermath(&mut self, elapsed: Duration) {
+        self.add(elapsed.mul_f64(MAX_TRAILING.div_duration_f64(MAX_DISPLACED)), true, true);
+    }
+
     /// Why the view is given up, if it is.
-    pub fn refusal(&self, is_new: bool) -> Option<Error> {
+    pub fn refusal(&self, is_new: bool, is_backfilling: bool) -> Option<Error> {
         let limit = match is_new {
             true if self.total >= MAX_TRAILING => MAX_TRAILING,
             true if self.counted >= MAX_WAIT => MAX_WAIT,
             _ => Some(MAX_TRAILING).filter(|&limit| self.counted >= limit)?,
         };
-        let reason = self.obstacle.unwrap_or(Obstacle::Behind).explain();
+        let reason = match self.obstacle {
+            None if is_backfilling => {
+                "its scan has not advanced. Check the store, or try again beside fewer backfills".into()
+            }
+            obstacle => obstacle.unwrap_or(Obstacle::Behind).explain(),
+        };
         Some(SqlState::REFUSED.error(format!("for {} s {reason}", limit.as_secs())))
     }
 

@@ -120,8 +120,54 @@ fn a_recovery_neither_lets_in_nor_refuses_a_view_that_does_not_fit_and_the_end_o
     let mut story = forty(0);
     story.costs.insert(V, 1700);
     run(&mut story, 40, 39).resume().lose("b");
-    run(&mut story, 40, 39).symptoms(|_, _| {}).resume().wait(10_000);
+    run(&mut story, 5, 39).symptoms(|_, _| {}).resume().wait(10_000);
     assert_eq!(readable(&story).len(), 40);
+}
+
+#[test]
+fn a_recovery_does_not_put_off_the_refusal_of_a_view_that_does_not_fit() {
+    let mut story = forty(0);
+    story.costs.insert(V, 1700);
+    run(&mut story, 40, 39).resume().lose("b");
+    assert_eq!(committed_state(run(&mut story, 40, 39)), "failed");
+}
+
+#[test]
+fn scanning_again_what_recoveries_have_undone_is_no_progress() {
+    let mut story = backfilling(true);
+    story.symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds.iter_mut().for_each(|it| it.stage_rows = (barrier.epoch.0 % 20, 10_000));
+    });
+    assert_eq!(committed_state(story.wait(40_000)), "stage0");
+    assert_eq!(committed_state(story.lose("b").wait(40_000)), "failed");
+}
+
+#[test]
+fn the_backlog_of_an_outage_gets_no_view_refused_but_excuses_no_later_flood() {
+    let mut story = backfilling(true);
+    story.stall(UPLOADS).wait(120_000).resume().wait(3000).symptoms(|_, report| fall_behind(report));
+    assert_eq!(committed_state(story.live(700, true, |_| 1200)), "stage0");
+    story.symptoms(|_, _| {}).live(40, false, |_| 100);
+    assert_eq!(committed_state(story.live(65, true, |_| 1200)), "failed");
+}
+
+#[test]
+fn a_view_whose_output_is_slow_to_be_stored_has_ten_minutes_and_is_told_why() {
+    let mut story = backfilling(true);
+    story.symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds.iter_mut().for_each(|it| (it.awaits_bulk_shuffle, it.waiting_rows) = (true, barrier.epoch.0));
+    });
+    story.wait(590_000).expect_views("v stage0 10/16 uploads").wait(20_000);
+    assert!(story.catalog.get(V).unwrap().failure().unwrap().contains("have not reached the store"));
+}
+
+#[test]
+fn a_scan_that_stands_still_for_no_known_reason_gets_a_verdict_too() {
+    let mut story = backfilling(true);
+    assert_eq!(committed_state(story.wait(590_000)), "stage0");
+    assert!(story.wait(20_000).catalog.get(V).unwrap().failure().unwrap().contains("has not advanced"));
 }
 
 #[test]

@@ -88,15 +88,67 @@ fn a_young_view_that_costs_next_to_nothing_stays() {
     assert_eq!(run(&mut story, 10, 2), "v4 v5 v6 v7 v8");
 }
 
-#[test]
-fn a_new_view_does_not_take_the_room_of_those_that_were_shed_even_after_a_recovery() {
+/// The five youngest views were shed, and trail although the overload is over. After a recovery, a view called `new` is created
+/// that takes so many `milliseconds`.
+fn new_beside_shed_views(milliseconds: u64, symptoms: fn(&Barrier, &mut EpochReport)) -> Story {
     let mut story = ten();
     run(&mut story, 10, 2);
+    story.symptoms(symptoms);
     story.resume().lose("b").wait(1000).finish_stages("a", 0).create("new", Some(2)).finish_stages("a", 2);
-    story.costs.insert(story.catalog.find("new").unwrap().0, 10);
-    run(&mut story, 60, 1);
-    let failure = story.catalog.find("new").and_then(|(_, it)| it.failure()).expect("refused");
-    assert!(failure.contains("no room for it beside older views"), "{failure}");
+    story.costs.insert(story.catalog.find("new").unwrap().0, milliseconds);
+    story
+}
+
+/// A steady load, under which the new view is always caught up, and so many changes wait for each of the others.
+fn report_backlogs(report: &mut EpochReport, waiting_rows: u64) {
+    (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+    for build in report.builds.iter_mut().filter(|build| build.overrun.is_some()) {
+        match build.view {
+            RelationId(13) => build.stage_done = true,
+            _ => (build.waiting_rows, build.input_rows) = (waiting_rows, 1 << 40),
+        }
+    }
+}
+
+fn seconds(barrier: &Barrier) -> u64 {
+    barrier.at.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs()
+}
+
+fn gain(barrier: &Barrier, report: &mut EpochReport) {
+    report_backlogs(report, 1_000_000 - seconds(barrier));
+}
+
+fn is_new_readable(story: &Story) -> bool {
+    let (id, view) = story.committed.find("new").unwrap();
+    view.is_ready() && story.commit.as_ref().unwrap().trailing.cause(id).is_none()
+}
+
+#[test]
+fn a_new_view_does_not_take_the_room_of_those_that_are_returning_even_after_a_recovery() {
+    let mut story = new_beside_shed_views(100, gain);
+    run(&mut story, 120, 1);
+    assert!(!is_new_readable(&story));
+    story.has_caught_up = true;
+    assert_eq!(run(&mut story, 30, 1), "");
+    assert!(is_new_readable(&story));
+}
+
+#[test]
+fn a_new_view_that_costs_next_to_nothing_does_not_wait_for_those_that_are_returning() {
+    let mut story = new_beside_shed_views(1, gain);
+    run(&mut story, 8, 1);
+    assert!(is_new_readable(&story));
+}
+
+#[test]
+fn views_that_were_shed_and_get_no_nearer_keep_no_new_view_out() {
+    let mut story = new_beside_shed_views(100, |barrier, report| {
+        report_backlogs(report, 1000 + seconds(barrier) + 1000 * (barrier.epoch.0 % 2));
+    });
+    assert_eq!(run(&mut story, 25, 1), "v5 v6 v7 v8 v9");
+    assert!(is_new_readable(&story) && !story.stops_new_views);
+    let views = story.resume().say("a", ToLeader::Status(0)).status.take().unwrap().views;
+    assert_eq!(views[5].throttled_by.as_deref(), Some("its processor time"));
 }
 
 #[test]

@@ -52,6 +52,8 @@ struct Lane {
     kind: ShuffleLane,
     exchange: Exchange,
     state: BulkShuffle,
+    /// The epoch at whose end its last bulk shuffle began.
+    began: Epoch,
 }
 
 enum BulkShuffle {
@@ -72,7 +74,12 @@ impl Shipper {
     pub fn new(host: &Host, exchanges: [Exchange; ShuffleLane::ALL.len()]) -> Self {
         // It goes ahead of all steps, whose work counts only once it has arrived.
         let host = Host { background: host.background.for_class(Class::CatchUps), ..host.in_background() };
-        let lane = |kind| Lane { kind, exchange: exchanges[kind as usize].clone(), state: BulkShuffle::None };
+        let lane = |kind| Lane {
+            kind,
+            exchange: exchanges[kind as usize].clone(),
+            state: BulkShuffle::None,
+            began: Epoch::default(),
+        };
         Self { host, lanes: ShuffleLane::ALL.map(lane), large: BTreeSet::new() }
     }
 
@@ -85,10 +92,11 @@ impl Shipper {
         self.lanes.each_ref().map(|lane| matches!(lane.state, BulkShuffle::UnderWay(_)))
     }
 
-    /// The lane with a bulk shuffle that has to arrive before any more of a view's output can be emitted.
-    pub(super) fn awaited_by(&self, id: RelationId, view: &View, queues: &OutputQueues) -> Option<ShuffleLane> {
+    /// If a bulk shuffle has to arrive before any more of a view's output can be emitted: the epoch in which that began.
+    pub(super) fn awaited_by(&self, id: RelationId, view: &View, queues: &OutputQueues) -> Option<Epoch> {
         let is_large = self.large.contains(&id) || queues.large.contains(&id);
-        Some(view.shipped_by().unwrap_or(lane_for(view, is_large))).filter(|&lane| self.is_under_way()[lane as usize])
+        let lane = &self.lanes[view.shipped_by().unwrap_or(lane_for(view, is_large)) as usize];
+        matches!(lane.state, BulkShuffle::UnderWay(_)).then_some(lane.began)
     }
 
     /// Is ready when a bulk shuffle arrives, or fails.
@@ -151,7 +159,7 @@ impl Lane {
         let pool = if is_bulk { host.background.clone() } else { (&host.storing).into() };
         let (host, exchange, writer) = (host.clone(), self.exchange.clone(), state.run_writer());
         let transfer = Transfer { host, exchange, writer, graphs, outgoing, memory_bytes };
-        self.state = BulkShuffle::UnderWay(run_on(pool, transfer.run()));
+        (self.state, self.began) = (BulkShuffle::UnderWay(run_on(pool, transfer.run())), lags.sealed());
     }
 }
 

@@ -38,8 +38,8 @@ use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace,
-    Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
+    Barrier, BuildProgress, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun,
+    Ownership, Pace, Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
@@ -443,8 +443,12 @@ impl Dataflow {
 
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
-        let builds: Vec<_> =
-            self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
+        let queues = OutputQueues::of(&self.views, self.host.tuning);
+        let builds = Vec::from_iter(self.views.iter_mut().filter_map(|(&id, view)| {
+            let progress = view.report(id, &self.state, lags)?;
+            let awaits_bulk_shuffle = self.shipper.awaited_by(id, view, &queues).is_some_and(|it| it <= lags.stale());
+            Some(BuildProgress { awaits_bulk_shuffle, ..progress })
+        }));
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,

@@ -28,7 +28,10 @@ impl Shared {
         status.views = committed.chain(uncommitted.filter(|_| status.commits_are_held).cloned()).collect();
         for view in status.views.iter_mut().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
             let (cause, whole) = (latest.commit.trailing.cause(view.id), latest.commit.last_whole(view.id));
-            (view.is_trailing, view.throttled_by) = (cause.is_some(), cause.map(|cause| cause.name().into()));
+            // The leader may know better by now than the epoch that stopped the view.
+            let present_cause = view.throttled_by.take();
+            view.is_trailing = cause.is_some();
+            view.throttled_by = cause.map(|cause| present_cause.unwrap_or_else(|| cause.name().into()));
             view.staleness =
                 status.at.zip(whole).map(|(now, it)| now.duration_since(it.barrier_at).unwrap_or_default());
         }
@@ -73,6 +76,9 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
     let news = present.binary_search_by_key(&id, |news| news.id).ok().map(|at| &present[at]);
     let Some(news) = news.filter(|news| news.name == view.name && overrun.is_none()) else { return Some(view) };
     Some(match (&view.state, &news.state) {
+        (ViewState::Ready { .. }, ViewState::Ready { .. }) => {
+            ViewStatus { throttled_by: news.throttled_by.clone(), ..view }
+        }
         (ViewState::Ready { .. } | ViewState::Failed(_), _) | (_, ViewState::Failed(_)) => view,
         // A commit has come since the log was read. Only the log can say whether it has the view whole.
         (_, ViewState::Ready { .. }) => ViewStatus { state: ViewState::Backfilling { stage: 0 }, ..news.clone() },
