@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
@@ -12,6 +13,7 @@ use seamline_core::cluster::Sample;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
 use seamline_store::{ArrangementId, History, retry};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Host;
 use crate::backfill::shared_scan;
@@ -22,6 +24,19 @@ use crate::lookup::{LookedUp, LookupRead};
 use crate::profile::Profile;
 use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
+
+/// How long a step may take on another worker before it is also run here. That is several times what it should take, and its
+/// partitions are not yet behind.
+const HEDGE_AFTER: Duration = Duration::from_secs(3);
+
+/// Another worker that is to run a step.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    pub caller: Arc<dyn Caller>,
+    pub scanner: Scanner,
+    /// Whether the step may be run here too, if it takes long there.
+    pub is_hedged: bool,
+}
 
 /// A part of a read, or a backfill's step.
 #[derive(Serialize, Deserialize)]
@@ -106,13 +121,9 @@ async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
 }
 
 /// Starts [`step_at`] in the background.
-pub(crate) fn start_step(
-    host: &Host,
-    step: Step,
-    scanner: Option<(Arc<dyn Caller>, Scanner)>,
-) -> BoxFuture<'static, Result<Stepped>> {
+pub(crate) fn start_step(host: &Host, step: Step, remote: Option<Remote>) -> BoxFuture<'static, Result<Stepped>> {
     let lent = host.clone();
-    run_on(&host.background, async move { step_at(&lent, step, scanner).await })
+    run_on(&host.background, async move { step_at(&lent, step, remote).await })
 }
 
 /// Starts a [`shared_scan`] in the background. It is stopped once no member's result is awaited.
@@ -123,17 +134,31 @@ pub(crate) fn start_shared_scan(host: &Host, steps: Vec<Step>) -> Vec<BoxFuture<
     (0..count).map(|index| all.clone().map(move |all| Ok(std::mem::take(&mut all?.lock()[index]))).boxed()).collect()
 }
 
-/// Runs a step at `scanner`, if there is one and it answers, and otherwise here.
-async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Stepped> {
-    if let Some((caller, Scanner { name, address, .. })) = scanner {
+/// Runs a step at `remote`, if there is one and it answers in time, and otherwise here. A step is a pure function, so where it runs
+/// twice, the first result counts.
+async fn step_at(host: &Host, step: Step, remote: Option<Remote>) -> Result<Stepped> {
+    let here = Box::pin(contain(retry(|| step.run(host))));
+    let Some(Remote { caller, scanner: Scanner { name, address, .. }, is_hedged }) = remote else { return here.await };
+    let mut there = Box::pin(async {
         match caller.call(&address, Request(Ask::Step(step.with_replicas()))).await.map(|response| response.0) {
-            Ok(Reply::Stepped(stepped)) => return Ok(Stepped { scanner: Some(name), ..stepped }),
-            Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a step")),
-            Err(error) if error.state == SqlState::REFUSED => return Err(error),
-            Err(error) => tracing::warn!(%address, %error, "a scan failed there, and is run here instead"),
+            Ok(Reply::Stepped(stepped)) => Some(Ok(Stepped { scanner: Some(name), ..stepped })),
+            Ok(_) => Some(Err(SqlState::INTERNAL.error("the wrong reply to a step"))),
+            Err(error) if error.state == SqlState::REFUSED => Some(Err(error)),
+            Err(error) => {
+                tracing::warn!(%address, %error, "a scan failed there, and is run here instead");
+                None
+            }
         }
+    });
+    match if is_hedged { timeout(HEDGE_AFTER, &mut there).await } else { Ok((&mut there).await) } {
+        Ok(Some(outcome)) => outcome,
+        Ok(None) => here.await,
+        Err(_) => tokio::select! {
+            biased;
+            Some(outcome) = there => outcome,
+            outcome = here => outcome,
+        },
     }
-    contain(retry(|| step.run(host))).await
 }
 
 impl fmt::Debug for Request {

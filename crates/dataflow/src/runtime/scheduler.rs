@@ -8,7 +8,8 @@
 //! Steps give way to epochs in the worker's executor. Two things keep them from starting: a full
 //! cluster or a late commit; and the [`OutputQueues`], which are bounded.
 //!
-//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
+//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads. A step that takes
+//! long on a scanner is also run by its owner, and a scanner that loses that race gets no steps for a while.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,7 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
-use crate::request::{start_shared_scan, start_step};
+use crate::request::{Remote, start_shared_scan, start_step};
 use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
 use crate::runtime::{companions, split};
@@ -46,6 +47,8 @@ const URGENT_TIME: Duration = Duration::from_secs(5);
 const HANDICAP: Duration = Duration::from_secs(60);
 /// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
 const MAX_PARTS: usize = 16;
+/// For how long a scanner gets no steps after one that it has failed, or that its owner has finished first.
+const SCANNER_REST: Duration = Duration::from_secs(30);
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
@@ -58,6 +61,8 @@ pub(crate) struct Scheduler {
     allowance: Allowance,
     pub lags: Lags,
     running: Vec<Running>,
+    /// The scanners that get no steps, and until when, by the barriers' clock.
+    resting: Vec<(Scanner, Duration)>,
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
@@ -67,8 +72,8 @@ struct Running {
     view: RelationId,
     flow: usize,
     ticket: Ticket,
-    /// The name of the scanner that it was given to.
-    scanner: Option<String>,
+    /// The scanner that it was given to.
+    scanner: Option<Scanner>,
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     is_scan: bool,
@@ -108,6 +113,7 @@ impl Scheduler {
             allowance: Allowance { starts_steps: false, ..Allowance::default() },
             lags: Lags::new(start),
             running: Vec::new(),
+            resting: Vec::new(),
             next_ticket: 0,
             turn: RelationId::UNIT,
         }
@@ -117,6 +123,7 @@ impl Scheduler {
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
+        self.resting.retain(|(_, until)| self.lags.now() < *until);
         let shipped = views.values_mut().filter(|view| view.output_bytes().is_none());
         shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
@@ -257,6 +264,12 @@ impl Scheduler {
                     "finished a step"
                 );
             }
+            if let (Ok(Stepped { scanner: None, .. }), Some(scanner)) = (&stepped, &running.scanner)
+                && !self.is_resting(scanner)
+            {
+                tracing::warn!("{} has not finished a step in time, and gets none for {SCANNER_REST:?}", scanner.name);
+                self.resting.push((scanner.clone(), self.lags.now() + SCANNER_REST));
+            }
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, stepped));
             }
@@ -301,14 +314,19 @@ impl Scheduler {
         self.running.iter().filter(|running| !running.is_companion)
     }
 
-    fn busy(&self, at: Option<&String>) -> usize {
-        self.slots().filter(|running| running.scanner.as_ref() == at).count()
+    fn busy(&self, at: &Scanner) -> usize {
+        self.slots().flat_map(|running| &running.scanner).filter(|scanner| scanner.address == at.address).count()
+    }
+
+    fn is_resting(&self, scanner: &Scanner) -> bool {
+        self.resting.iter().any(|(resting, _)| resting.address == scanner.address)
     }
 
     /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
     fn idle_scanner(&self) -> Option<Scanner> {
-        let has_room =
-            |scanner: &&Scanner| self.busy(Some(&scanner.name)) * (self.others.len() + 1) < 2 * scanner.threads;
+        let has_room = |scanner: &&Scanner| {
+            !self.is_resting(scanner) && self.busy(scanner) * (self.others.len() + 1) < 2 * scanner.threads
+        };
         self.allowance.scanners.iter().find(has_room).filter(|_| self.slots().count() < MAX_CONCURRENT_STEPS).cloned()
     }
 
@@ -424,7 +442,9 @@ impl Scheduler {
         let (Running { view, is_scan, is_split, .. }, max_rows) = (&claims[0], steps[0].max_rows);
         let (build, is_scan, is_split) = (views[view].build.as_ref().expect("an unfinished view"), *is_scan, *is_split);
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
-        let other = scanner.clone().or(other).map(|other| (self.caller.clone(), other));
+        let is_hedged = build.placement != Placement::Other;
+        let remote = |scanner| Remote { caller: self.caller.clone(), scanner, is_hedged };
+        let other = scanner.clone().or(other).map(remote);
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
         // Ranks shift as views finish, and ids don't.
         let place = if self.is_urgent(build) { view.0 } else { view.0 | 1 << 31 };
@@ -433,14 +453,13 @@ impl Scheduler {
         let results = if steps.len() > 1 {
             start_shared_scan(&host, steps)
         } else if is_split {
-            let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
+            let helpers = self.others.iter().map(|other| Some(remote(other.clone())));
             let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
             let (places, step) = (places.take(self.part_count()).collect(), steps.remove(0));
             vec![run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()]
         } else {
             vec![start_step(&host, steps.remove(0), other)]
         };
-        let scanner = scanner.map(|scanner| scanner.name);
         for (index, (claim, result)) in claims.into_iter().zip(results).enumerate() {
             self.running.push(Running { scanner: scanner.clone(), rank, is_companion: index > 0, result, ..claim });
         }

@@ -4,18 +4,16 @@
 //! up and scans from its position, and each other scans the next range, as of the same epoch. Their outputs add up to that of
 //! one step over all the ranges. If a part stops short, the position can't pass the gap, and the later parts are thrown away.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
-use seamline_core::{Result, Scanner};
+use seamline_core::Result;
 use seamline_store::{Cut, Trace, retry};
 
+use crate::Host;
 use crate::backfill::step::{Leg, Step, Stepped};
-use crate::request::start_step;
-use crate::{Caller, Host};
+use crate::request::{Remote, start_step};
 
 /// Where a part runs: on another worker, or with `None` on this one.
-pub(super) type Place = Option<(Arc<dyn Caller>, Scanner)>;
+pub(super) type Place = Option<Remote>;
 
 /// Runs a step of one partition as a part of about `part_rows` rows in each of `places`. Its operator must allow any cut.
 pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<Place>) -> Result<Stepped> {
