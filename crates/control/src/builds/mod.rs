@@ -226,11 +226,11 @@ impl Builds {
             let is_new = build.is_new && !build.is_rebuild;
             let waiting_rows = if is_done { 0 } else { parts.iter().map(|part| part.waiting_rows).sum() };
             // A view that fails its trials has caught up before each, and is none the nearer for it.
-            if build.headway.note_backlog(conditions.elapsed, waiting_rows) && waiting_rows > 0 {
+            if build.headway.note_backlog(conditions.elapsed, waiting_rows) && is_new && is_behind && !was_shed {
+                build.wait.note_gain();
+            }
+            if build.headway.is_gaining() {
                 self.load.note_gain(id);
-                if is_new && !was_shed {
-                    build.wait.note_gain();
-                }
             }
             // Whether it can keep up shows only once the other backfills leave it time.
             let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;

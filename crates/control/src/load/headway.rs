@@ -1,7 +1,7 @@
 //! The one measure of a view's progress outside the epochs: how far it has scanned, and then its backlog.
 //!
-//! Only a record counts. A recovery takes scans back, and a backlog rises with each epoch and falls with each step, so mere movement
-//! would let a view that gets nowhere seem to advance for ever.
+//! A recovery takes scans back, and a backlog rises with each epoch and falls with each step. So mere movement is no progress, or a
+//! view that gets nowhere would seem to advance for ever. A scan must come further than ever, and a backlog must lose a quarter.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ pub(crate) struct Headway {
     /// The lowest backlog in the last span and in the present one, in rows.
     lows: [u64; 2],
     span_age: Duration,
+    is_gaining: bool,
     /// The highest backlog since it last made progress, and for how long that has stood.
     peak: u64,
     peak_age: Duration,
@@ -31,18 +32,24 @@ impl Headway {
         is_further
     }
 
-    /// Notes its backlog, the `elapsed` time after the last. Returns whether that is lower than it has lately been.
+    /// Notes its backlog, the `elapsed` time after the last. Returns whether that has shrunk by a quarter.
     pub fn note_backlog(&mut self, elapsed: Duration, rows: u64) -> bool {
-        let has_gained = self.lows.iter().all(|&low| rows < low);
+        self.is_gaining = self.lows.iter().all(|&low| (1..low).contains(&rows));
         (self.span_age, self.peak_age) = (self.span_age + elapsed, self.peak_age + elapsed);
         if self.span_age >= SPAN {
             (self.lows, self.span_age) = ([self.lows[1], rows], Duration::ZERO);
         }
         self.lows[1] = self.lows[1].min(rows);
-        if has_gained || rows > self.peak {
+        let has_shrunk = (1..self.peak / 4 * 3).contains(&rows);
+        if has_shrunk || rows > self.peak {
             (self.peak, self.peak_age) = (rows, Duration::ZERO);
         }
-        has_gained
+        has_shrunk
+    }
+
+    /// Whether its backlog is lower than it has lately been. That shows at once what a quarter of a large one takes minutes to.
+    pub fn is_gaining(&self) -> bool {
+        self.is_gaining
     }
 
     /// Whether its backlog has long stopped growing. However slow it is then, as behind a slow store, it doesn't lack room.

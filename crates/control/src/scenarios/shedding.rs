@@ -147,6 +147,8 @@ fn views_that_were_shed_and_get_no_nearer_keep_no_new_view_out() {
     });
     assert_eq!(run(&mut story, 25, 1), "v5 v6 v7 v8 v9");
     assert!(is_new_readable(&story) && !story.stops_new_views);
+    story.costs.values_mut().for_each(|cost| *cost /= 4);
+    run(&mut story, 10, 1);
     let views = story.resume().say("a", ToLeader::Status(0)).status.take().unwrap().views;
     assert_eq!(views[5].throttled_by.as_deref(), Some("its processor time"));
 }
