@@ -1,16 +1,13 @@
 """When a steady load no longer fits, the youngest views trail and the oldest stay fresh."""
 
-import contextlib
 import os
-import signal
-import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import in_background, known_issue, until
-from harness.loads import USUAL, hashed, stream_steadily
+from harness import known_issue, until
+from harness.loads import USUAL, hashed, slowed, stream_steadily
 from harness.staleness import PROMISE_S
 
 pytestmark = pytest.mark.timed
@@ -38,25 +35,6 @@ def loaded(launch, load):
     )
     time.sleep(12)
     return cluster
-
-
-@contextlib.contextmanager
-def slowed(worker, speed):
-    """Lets the worker run for only this share of each 20 ms."""
-    is_over = threading.Event()
-
-    def keep_pausing():
-        while not is_over.wait(0.02 * speed):
-            os.kill(worker.pid, signal.SIGSTOP)
-            time.sleep(0.02 * (1 - speed))
-            os.kill(worker.pid, signal.SIGCONT)
-
-    pausing = in_background(keep_pausing)
-    try:
-        yield
-    finally:
-        is_over.set()
-        pausing.result()
 
 
 def trailing(cluster):

@@ -1,7 +1,10 @@
 """Large tables, costly expressions and steady streams, for the tests of time and memory."""
 
+import contextlib
 import itertools
 import json
+import os
+import signal
 import threading
 import time
 
@@ -31,6 +34,25 @@ def run_or_be_refused(cluster, statement, worker=0):
     """The statement must succeed, or fail with one of the codes for what is too large or too costly."""
     with cluster.connect(worker) as connection:
         assert outcome(connection, statement).sqlstate in {None, "53000", "53200", "54000", "0A000"}
+
+
+@contextlib.contextmanager
+def slowed(worker, speed, period_s=0.02):
+    """Lets the worker run for only this share of each period."""
+    is_over = threading.Event()
+
+    def keep_pausing():
+        while not is_over.wait(period_s * speed):
+            os.kill(worker.pid, signal.SIGSTOP)
+            time.sleep(period_s * (1 - speed))
+            os.kill(worker.pid, signal.SIGCONT)
+
+    pausing = in_background(keep_pausing)
+    try:
+        yield
+    finally:
+        is_over.set()
+        pausing.result()
 
 
 def stream_steadily(cluster, table, batch_at, per_second):
