@@ -45,13 +45,14 @@ impl Progress {
     }
 }
 
-/// A [`Progress`] whose keys count from the start of its partition, so that it can be that of any number of them.
+/// A [`Progress`] whose keys count from the start of its partition, and which counts no rows, so that it can be that of any
+/// number of them.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RelativeProgress(Progress);
 
 impl RelativeProgress {
     fn new(partition: Partition, progress: &Progress) -> Self {
-        Self(progress.shifted(partition.wrapping_neg()))
+        Self(Progress { rows_scanned: 0, ..progress.shifted(partition.wrapping_neg()) })
     }
 
     /// What it is in one of its partitions.
@@ -78,12 +79,14 @@ pub(crate) type Ranges = BTreeMap<Partition, RelativeProgress>;
 
 /// The [`Progress`] in each partition, run-length encoded, with a summary. Every epoch copies these and asks about them for
 /// each flow of each unfinished view, so neither takes time in proportion to the partitions. Those of a view that trails are
-/// nearly all alike, so they take no memory in proportion to them either.
+/// nearly all alike, so they take no memory in proportion to them either. Those of a new view take a count for each.
 #[derive(Clone, Default)]
 pub(crate) struct ScanPositions {
     /// In order.
     partitions: Arc<[Partition]>,
     ranges: Arc<Ranges>,
+    /// The rows scanned in each partition, or nothing while there are none. Within the ranges, these would make all partitions differ.
+    counts: Arc<Vec<u64>>,
     summary: Summary,
 }
 
@@ -102,44 +105,33 @@ pub(crate) struct Summary {
 impl ScanPositions {
     /// From each partition's, in order.
     pub fn new(by_partition: impl IntoIterator<Item = (Partition, Progress)>) -> Self {
-        let (mut partitions, mut ranges) = (Vec::new(), Ranges::new());
+        let (mut partitions, mut ranges, mut counts) = (Vec::new(), Ranges::new(), Vec::new());
         for (partition, progress) in by_partition {
+            counts.push(progress.rows_scanned);
             let progress = RelativeProgress::new(partition, &progress);
             if ranges.values().next_back() != Some(&progress) {
                 ranges.insert(partition, progress);
             }
             partitions.push(partition);
         }
-        Self::from_ranges(partitions.into(), ranges)
+        Self::from_parts(
+            partitions.into(),
+            ranges,
+            if counts.iter().any(|&rows| rows > 0) { counts } else { Vec::new() },
+        )
     }
 
-    /// The reverse of [`Self::partitions`] and [`Self::ranges`].
-    pub fn from_ranges(partitions: Arc<[Partition]>, ranges: Ranges) -> Self {
+    /// The reverse of [`Self::partitions`], [`Self::ranges`] and [`Self::counts`]. Before format 26, the counts were within the ranges.
+    pub fn from_stored(partitions: Arc<[Partition]>, ranges: Ranges, counts: Vec<u64>) -> Self {
+        Self::new(Self::from_parts(partitions, ranges, counts).counted())
+    }
+
+    fn from_parts(partitions: Arc<[Partition]>, ranges: Ranges, counts: Vec<u64>) -> Self {
         assert_eq!(partitions.first(), ranges.keys().next(), "a partition has no scan position");
-        let mut positions = Self { partitions, ranges: Arc::new(ranges), summary: Summary::default() };
+        let mut positions =
+            Self { partitions, ranges: ranges.into(), counts: counts.into(), summary: Summary::default() };
         positions.summarize();
         positions
-    }
-
-    /// Its ranges as they would be with no rows scanned, and each partition's rows unless there are none. Those counts are all
-    /// that tells most partitions apart, so this form is far smaller.
-    pub fn split_counts(&self) -> (Ranges, Vec<u64>) {
-        let (mut ranges, mut last) = (Ranges::new(), None);
-        for (&partition, RelativeProgress(progress)) in self.ranges.iter() {
-            let uncounted = (&progress.uncovered, progress.epoch, &progress.chunked_catch_up);
-            if last.replace(uncounted) != Some(uncounted) {
-                ranges.insert(partition, RelativeProgress(Progress { rows_scanned: 0, ..progress.clone() }));
-            }
-        }
-        let counts = self.iter().take_while(|_| self.summary.rows_scanned > 0).map(|(_, it)| it.0.rows_scanned);
-        (ranges, counts.collect())
-    }
-
-    /// The reverse of [`Self::split_counts`].
-    pub fn with_counts(self, counts: &[u64]) -> Self {
-        let counted =
-            |((at, it), &rows_scanned): ((_, &RelativeProgress), _)| (at, Progress { rows_scanned, ..it.at(at) });
-        if counts.is_empty() { self } else { Self::new(self.iter().zip(counts).map(counted)) }
     }
 
     /// Those of a flow that has seen all of its input, as of `epoch`.
@@ -147,7 +139,11 @@ impl ScanPositions {
         let nothing = Key::start_of(0)..Key::start_of(0);
         let progress =
             RelativeProgress(Progress { uncovered: nothing, epoch, chunked_catch_up: None, rows_scanned: 0 });
-        Self::from_ranges(partitions.into(), partitions.first().map(|&first| (first, progress)).into_iter().collect())
+        Self::from_parts(
+            partitions.into(),
+            partitions.first().map(|&first| (first, progress)).into_iter().collect(),
+            Vec::new(),
+        )
     }
 
     pub fn summary(&self) -> Summary {
@@ -160,6 +156,24 @@ impl ScanPositions {
 
     pub fn ranges(&self) -> &Ranges {
         &self.ranges
+    }
+
+    pub fn counts(&self) -> &[u64] {
+        &self.counts
+    }
+
+    /// Each partition's, in order, with its rows.
+    pub fn counted(&self) -> impl Iterator<Item = (Partition, Progress)> {
+        self.partitions.iter().enumerate().map(|(place, &partition)| (partition, self.counted_at(place)))
+    }
+
+    fn counted_at(&self, place: usize) -> Progress {
+        let progress = self.get(self.partitions[place]).at(self.partitions[place]);
+        Progress { rows_scanned: self.counts.get(place).copied().unwrap_or(progress.rows_scanned), ..progress }
+    }
+
+    fn place_of(&self, partition: Partition) -> usize {
+        self.partitions.binary_search(&partition).expect("a partition of this worker")
     }
 
     /// Each partition's, in order.
@@ -188,7 +202,7 @@ impl ScanPositions {
             has_uncovered: all().any(RelativeProgress::has_uncovered),
             is_in_chunked_catch_up: all().any(RelativeProgress::is_in_chunked_catch_up),
             epoch: all().map(RelativeProgress::epoch).min(),
-            rows_scanned: self.iter().map(|(_, it)| it.0.rows_scanned).sum(),
+            rows_scanned: self.counts.iter().sum(),
         };
     }
 }
@@ -198,12 +212,17 @@ pub(crate) struct Update<'a>(&'a mut ScanPositions);
 
 impl Update<'_> {
     pub fn get(&self, partition: Partition) -> Progress {
-        self.0.get(partition).at(partition)
+        self.0.counted_at(self.0.place_of(partition))
     }
 
     pub fn set(&mut self, partition: Partition, progress: &Progress) {
-        let (positions, progress) = (&mut *self.0, RelativeProgress::new(partition, progress));
-        let place = positions.partitions.binary_search(&partition).expect("a partition of this worker");
+        let (place, positions) = (self.0.place_of(partition), &mut *self.0);
+        if positions.counts.get(place).copied().unwrap_or(0) != progress.rows_scanned {
+            let counts = Arc::make_mut(&mut positions.counts);
+            counts.resize(positions.partitions.len(), 0);
+            counts[place] = progress.rows_scanned;
+        }
+        let progress = RelativeProgress::new(partition, progress);
         let next = positions.partitions.get(place + 1).map(|&next| (next, positions.get(next).clone()));
         let ranges = Arc::make_mut(&mut positions.ranges);
         for (partition, progress) in [(partition, progress)].into_iter().chain(next) {
@@ -224,6 +243,7 @@ mod tests {
     fn partitions_that_are_alike_share_a_range_and_each_keeps_its_own_position() {
         let progress = |partition: Partition, kind: u64| Progress {
             epoch: Epoch(kind % 2),
+            rows_scanned: kind * u64::from(partition),
             chunked_catch_up: (kind == 2).then(|| (Epoch(9), Box::new(Cursor::start_of(partition)))),
             ..Progress::unstarted(partition)
         };
@@ -235,7 +255,7 @@ mod tests {
             positions.update(|all| all.set(partition, &progress(partition, kind)));
             kinds.insert(partition, kind);
             let expected = kinds.iter().map(|(&it, &kind)| progress(it, kind));
-            assert!(positions.iter().map(|(it, progress)| progress.at(it)).eq(expected));
+            assert!(positions.counted().map(|(_, progress)| progress).eq(expected));
             assert_eq!(positions.ranges().len(), Vec::from_iter(kinds.values()).chunk_by(|a, b| a == b).count());
         }
     }

@@ -24,7 +24,7 @@ struct Positions<'a> {
     /// Each flow's place in `distinct`. The flows of all views that began to trail in one epoch have the same.
     by_flow: BTreeMap<(RelationId, usize), usize>,
     distinct: Vec<Cow<'a, Ranges>>,
-    /// For each of those, its [counts](ScanPositions::split_counts). Before format 26 they were within the ranges.
+    /// For each of those, its [counts](ScanPositions::counts). Before format 26 they were within the ranges.
     #[serde(default)]
     rows_scanned: Vec<Vec<u64>>,
     made_by: BTreeMap<RelationId, Fingerprint>,
@@ -37,9 +37,8 @@ impl Dataflow {
             for (flow, backfill) in view.build.iter().flat_map(|build| &build.backfills) {
                 let ranges = backfill.progress().ranges();
                 let place = *places.entry(std::ptr::from_ref(ranges)).or_insert_with(|| {
-                    let (ranges, counts) = backfill.progress().split_counts();
-                    positions.distinct.push(Cow::Owned(ranges));
-                    positions.rows_scanned.push(counts);
+                    positions.distinct.push(Cow::Borrowed(ranges));
+                    positions.rows_scanned.push(backfill.progress().counts().to_vec());
                     positions.distinct.len() - 1
                 });
                 positions.by_flow.insert((*id, *flow), place);
@@ -107,8 +106,8 @@ impl Dataflow {
             let had = Arc::<[_]>::from_iter(had);
             let mut counts = theirs.rows_scanned.into_iter();
             for ranges in theirs.distinct {
-                let positions = ScanPositions::from_ranges(Arc::clone(&had), ranges.into_owned());
-                distinct.push((positions.with_counts(&counts.next().unwrap_or_default()), kept));
+                let counts = counts.next().unwrap_or_default();
+                distinct.push((ScanPositions::from_stored(Arc::clone(&had), ranges.into_owned(), counts), kept));
             }
         }
 
@@ -116,8 +115,8 @@ impl Dataflow {
         let mut united = BTreeMap::new();
         let unite = |places: &Vec<usize>| {
             let theirs = places.iter().map(|&it| &distinct[it]);
-            let ours = theirs.flat_map(|(all, kept)| all.iter().filter(|(partition, _)| kept.contains(partition)));
-            ScanPositions::new(BTreeMap::from_iter(ours).into_iter().map(|(it, progress)| (it, progress.at(it))))
+            let ours = theirs.flat_map(|(all, kept)| all.counted().filter(|(partition, _)| kept.contains(partition)));
+            ScanPositions::new(BTreeMap::from_iter(ours))
         };
         for (id, view) in &mut self.views {
             view.made_by = made_by.remove(id).unwrap_or(view.made_by);

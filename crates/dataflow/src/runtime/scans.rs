@@ -44,7 +44,7 @@ impl Scans {
         };
         self.0
             .iter()
-            .flat_map(|scan| scan.progress.iter().map(|(partition, it)| row(scan, partition, &it.at(partition))))
+            .flat_map(|scan| scan.progress.counted().map(|(partition, it)| row(scan, partition, &it)))
             .collect()
     }
 }
