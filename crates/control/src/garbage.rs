@@ -108,6 +108,11 @@ impl Garbage {
         }
     }
 
+    /// All condemned objects, whether or not a read needs them.
+    pub fn names(&self) -> Vec<ObjectName> {
+        self.0.keys().copied().collect()
+    }
+
     /// Gives up the objects that none of the `reads` needs.
     pub fn take(&mut self, reads: &Reads) -> Vec<ObjectName> {
         let unneeded = self.0.extract_if(.., |object, condemned| !reads.may_need(*object, *condemned));

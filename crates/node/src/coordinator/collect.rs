@@ -101,15 +101,16 @@ impl Collector {
 
     /// Whatever this fails to delete is condemned again after the next listing.
     async fn delete(&self, garbage: &mut Garbage, reads: &Reads, judged_by: Epoch) -> Result<()> {
-        let objects = garbage.take(reads);
+        // No read needs a file that is only half written.
+        let (condemned, objects) = (garbage.names(), garbage.take(reads));
         // A leader that has been replaced no longer hears of every worker's reads. Nor is anything deleted while the log
         // names an older commit than the garbage was judged by, as one does that was restored from a backup.
         let leads = |entry: log::Entry| entry.leader == self.me && entry.commit.is_some_and(|it| it.epoch >= judged_by);
-        if objects.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
+        if condemned.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
             return Ok(());
         }
         self.bucket.delete(&objects).await?;
-        self.bucket.delete_half_written(&objects).await
+        self.bucket.delete_half_written(&condemned).await
     }
 }
 
