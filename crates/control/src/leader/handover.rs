@@ -4,7 +4,11 @@
 //! > Partitions go to a worker that is warm, or else to where a failure would send them.
 //!
 //! A new owner is warm when it keeps up with the commits. But one merge can make much of its cache useless, and merges write most of what it has to
-//! fetch. So once each has had all of a commit, merges pause, and each must be warm as of a later one. Only a drain has a deadline.
+//! fetch. So once each has had all of a commit, merges pause, and each must be warm as of a later one. A drain has a deadline.
+//!
+//! A new owner that has been cold at the end of several pauses is a *laggard*, and holds up no join. If it is a newcomer, the others join
+//! without it. If it is a member, it takes its gain as it is, having fetched a whole commit for each pause. With nobody else to wait for,
+//! a laggard is only given pauses more seldom.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +25,11 @@ const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// For how long warm new owners wait for a newcomer that has never been warm, before they go on without it.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How many pauses a new owner may miss before it is a laggard.
+const MAX_MISSES: u32 = 3;
+/// For how long merges run between two pauses for laggards.
+const BETWEEN_LAGGARDS_PAUSES: Duration = Duration::from_secs(60);
+
 /// Members, in order, and their partitions.
 pub(crate) type Shares<'a> = (&'a [LinkId], &'a Ownership);
 
@@ -34,6 +43,8 @@ pub(crate) struct Handover {
     ticket: Ticket,
     told_at: Duration,
     new_owners: BTreeMap<LinkId, NewOwner>,
+    /// How many pauses each new owner has missed. It outlasts changes of plan and of generation.
+    misses: BTreeMap<LinkId, u32>,
     merges: Merges,
     deadline: Option<Duration>,
     is_due: bool,
@@ -94,6 +105,7 @@ impl Handover {
             self.new_owners.keys().filter(|link| !new_owners.contains_key(link)).map(|link| (link, Vec::new()));
         let news = former.chain(new_owners.iter().map(|(link, new_owner)| (link, new_owner.gain.clone())));
         out.extend(news.map(|(link, gain)| Action::Send(vec![*link], FromLeader::Warm(self.ticket, gain))));
+        self.misses.retain(|link, _| new_owners.contains_key(link));
         self.new_owners = new_owners;
     }
 
@@ -128,7 +140,8 @@ impl Handover {
                 self.merges = Merges::Paused { from: next, until: now + MAX_PAUSE };
             }
             Merges::Paused { until, .. } if now >= until => {
-                self.merges = Merges::Running { at_least_until: now + 2 * MAX_PAUSE };
+                let cold = self.new_owners.iter().filter(|(_, new_owner)| !stays_warm(new_owner));
+                self.end_pause(now, cold.map(|(link, _)| *link).collect());
                 self.new_owners
                     .values_mut()
                     .for_each(|new_owner| new_owner.warmth = new_owner.warmth.filter(|it| *it == Warmth::Lasting));
@@ -136,9 +149,26 @@ impl Handover {
             _ => {}
         }
         if now >= self.told_at + NEWCOMER_TIMEOUT && self.new_owners.values().any(|new_owner| new_owner.has_been_warm) {
-            let laggards =
+            let silent =
                 self.new_owners.iter().filter(|(_, new_owner)| new_owner.is_newcomer && !new_owner.has_been_warm);
-            self.passed_over.extend(laggards.map(|(link, _)| *link));
+            self.passed_over.extend(silent.map(|(link, _)| *link));
+        }
+    }
+
+    /// Ends a pause in which these new owners have stayed `cold`.
+    fn end_pause(&mut self, now: Duration, cold: BTreeSet<LinkId>) {
+        cold.iter().for_each(|&link| *self.misses.entry(link).or_default() += 1);
+        let laggards = BTreeSet::from_iter(cold.iter().copied().filter(|link| self.misses[link] >= MAX_MISSES));
+        let newcomers = self.new_owners.iter().filter(|(_, new_owner)| new_owner.is_newcomer);
+        let newcomers = BTreeSet::from_iter(newcomers.map(|(link, _)| *link));
+        let is_any_held_up = !newcomers.is_subset(&laggards);
+        if is_any_held_up {
+            self.passed_over.extend(&laggards & &newcomers);
+            self.is_due = cold == laggards && cold.is_disjoint(&newcomers);
+        }
+        let rest = if cold == laggards && !is_any_held_up { BETWEEN_LAGGARDS_PAUSES } else { 2 * MAX_PAUSE };
+        if !self.is_due {
+            self.merges = Merges::Running { at_least_until: now + rest };
         }
     }
 
@@ -164,7 +194,8 @@ impl Handover {
     }
 
     pub(crate) fn end(&mut self) {
-        *self = Self { ticket: self.ticket, ..Self::default() };
+        let misses = if self.is_due { BTreeMap::new() } else { std::mem::take(&mut self.misses) };
+        *self = Self { ticket: self.ticket, misses, ..Self::default() };
     }
 }
 
@@ -180,4 +211,27 @@ fn new_owners((members, before): Shares, (successors, after): Shares) -> BTreeMa
         }
     }
     new_owners
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_stays_behind_holds_up_no_join_although_generations_keep_ending() {
+        let (links, mut handover) = ([0, 1, 2].map(LinkId), Handover::default());
+        let (before, after) = (Ownership::new(vec![0, 0, 1]), Ownership::new(vec![0, 1, 2]));
+        let due_at = (0..600).find(|&second| {
+            let now = Duration::from_secs(second);
+            if second % 40 == 0 {
+                handover.end();
+                handover.begin(now, &links, (&links[..2], &before), (&links, &after), &mut Vec::new());
+            }
+            handover.warmed(links[1], handover.ticket, Warmth::Behind);
+            handover.warmed(links[2], handover.ticket, Warmth::Lasting);
+            handover.advance(now, Epoch(second), true);
+            handover.is_due()
+        });
+        assert_eq!(due_at, Some(48), "the third pause ends then");
+    }
 }

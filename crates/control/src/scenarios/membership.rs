@@ -317,6 +317,33 @@ fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
     assert_eq!(starts(&mut story), "aaccbb");
 }
 
+/// For so many `seconds`, these new owners are warm, and those others report that merges keep them behind.
+fn warm_unevenly(story: &mut Story, seconds: u32, warm: &[&'static str], behind: &[&str]) {
+    for _ in 0..seconds {
+        story.wait(1_000);
+        warm.iter().for_each(|name| _ = keep_up(story, name));
+        behind.iter().for_each(|name| _ = story.say(name, ToLeader::Warmed(story.warming, Warmth::Behind)));
+    }
+}
+
+#[test]
+fn a_newcomer_that_was_warm_once_and_then_stays_behind_keeps_no_other_from_joining() {
+    let mut story = Story::running(true);
+    keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").connect("d").wait(1_000), "d");
+    warm_unevenly(&mut story, 100, &["c"], &["d"]);
+    assert_eq!(starts(&mut story), "aaccbb");
+}
+
+#[test]
+fn merges_seldom_pause_for_a_lone_newcomer_that_stays_behind() {
+    let mut story = Story::running(true);
+    warm_unevenly(story.stall(NONE_WARM_AT_ONCE).connect("c"), 600, &[], &["c"]);
+    let count = |part| story.trace.iter().filter(|line| line.contains(part)).count();
+    assert!(count("! paused") * 5 < count("!"), "{} of {}", count("! paused"), count("!"));
+    warm_unevenly(&mut story, 70, &["c"], &[]);
+    assert_eq!(starts(&mut story), "aaccbb");
+}
+
 #[test]
 fn a_drain_warms_the_second_homes_and_goes_to_them_by_its_deadline() {
     let mut story = Story::running(true);
