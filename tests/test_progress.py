@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import threading
 import time
 
@@ -12,14 +13,15 @@ import pytest
 from harness import in_background, patiently, until
 from harness.bucket import Bucket
 from harness.loads import USUAL, fill, hashed, slowed, stream_steadily
+from harness.memory import TOLERANCE, resident_mib
 from harness.producer import Stream
 from harness.relay import Bandwidth
 from harness.staleness import PROMISE_S, answers_within
 
 pytestmark = pytest.mark.timed
 
-# LONG_DRILLS runs these on real processes. Off because each takes minutes, and the leader's scenarios check the same
-# rules. Turn it on after a change to how long views may wait. See journal/progress.md.
+# LONG_DRILLS runs these on real processes. Off because each takes minutes, and quicker tests check most of their
+# rules. Turn it on after a change to how views wait or are built. See journal/progress.md.
 long_drill = pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 
 
@@ -211,3 +213,40 @@ def test_a_hopeless_view_is_refused_although_a_worker_keeps_restarting(launch, r
             cluster.restart("worker-1")
         time.sleep(1)
     assert view.state == "failed", view
+
+
+FAMILIES = [
+    """SELECT r, count(*) AS n, sum(length(x || s)) AS l
+        FROM b JOIN (SELECT k, r, name || '{0}' AS x FROM d WHERE k <> {0}) d USING (k) GROUP BY r""",
+    "SELECT k, sum(p + {0}) AS t, max(p % (1000 + {0})) AS m FROM b WHERE p % (2 + {0}) <> 0 GROUP BY k",
+    "SELECT (p + {0}) % 20 AS g, approx_count_distinct(s || '{0}') AS n FROM b GROUP BY 1",
+    "SELECT DISTINCT ON (k) k, id, s FROM b WHERE p > {0} ORDER BY k, p * (1 + {0}) % 1009, id",
+]
+
+
+@long_drill
+@pytest.mark.parametrize("count", [4, 120])
+def test_many_backfills_at_once_stay_within_memory(launch, count):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 4, "memory": "128MiB"})
+    cluster.sql(
+        "CREATE TABLE b (id bigint PRIMARY KEY, k bigint, p bigint, s text)",
+        "CREATE TABLE d (k bigint PRIMARY KEY, r bigint, name text)",
+    )
+    fill(cluster, "b", "id, id % 20011, id::bigint * 7919 % 100003, md5(id::text)", range(1_000_000), 100_000)
+    fill(cluster, "d", "id, id % 10, md5(id::text) || md5((-id)::text)", range(20011))
+
+    def updates(offset):
+        ids = random.Random(offset).sample(range(1_000_000), 100)
+        return pa.record_batch(
+            {"id": ids, "k": [n % 20011 for n in ids], "p": [offset] * 100, "s": [str(offset)] * 100}
+        )
+
+    stream_steadily(cluster, "b", updates, 10)
+    for view in range(count):
+        created = in_background(cluster.create_view, f"v{view}", FAMILIES[view % 4].format(view))
+        time.sleep(0.1)
+    created.result()
+    deadline = time.monotonic() + 150
+    while time.monotonic() < deadline and cluster.sql("SELECT 1 FROM seamline.views WHERE state = 'backfilling'"):
+        assert resident_mib(cluster.workers[0]) <= 128 * TOLERANCE
+        time.sleep(0.5)

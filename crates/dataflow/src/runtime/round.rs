@@ -228,13 +228,20 @@ impl Rounds<'_> {
         delta: &Delta,
         moves: &Moves,
     ) -> Vec<(&'a Arc<Flow>, Update)> {
-        let max_bytes = (memory::available() / 2).max(self.host.tuning.output_bytes as usize / 8);
+        let (free_bytes, own_bytes) = (memory::available() / 2, self.host.tuning.output_bytes as usize / 8);
+        // A node that is short of memory has given up its cache. All flows then wait for the disk at once, each with blocks of its own.
+        let max_lookup_bytes = if free_bytes < own_bytes { self.host.tuning.lookup_bytes() as u64 } else { 0 };
+        let max_bytes = free_bytes.max(own_bytes);
         let (mut wave, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
             && let Some((flow, update)) = due.find_map(|flow| Some((flow, self.update(flow, delta)?)))
         {
             let settled_bytes: u64 = moves.settled_in(&flow.inputs).map(|(_, it)| it.unpacked_bytes()).sum();
-            bytes += FLOW_BYTES + COPIES * (update.bytes() + settled_bytes as usize);
+            let lookup_bytes = match max_lookup_bytes {
+                0 => 0,
+                most => update.before.iter().map(Trace::unpacked_bytes).sum::<u64>().min(most),
+            };
+            bytes += FLOW_BYTES + lookup_bytes as usize + COPIES * (update.bytes() + settled_bytes as usize);
             wave.push((flow, update));
         }
         wave
