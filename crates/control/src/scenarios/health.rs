@@ -251,3 +251,14 @@ fn each_kind_of_stall_is_explained() {
     (0..12).for_each(|_| _ = story.report("b", Progress::Failed("no luck".into())).wait(500));
     assert!(story.warnings[0].ends_with("the last generation failed, as b reported: no luck"), "{:?}", story.warnings);
 }
+
+/// A known issue. One worker that passes a probe has any number left out that fail it, and then takes all their load.
+#[test]
+#[should_panic(expected = "most workers are left out")]
+fn a_store_that_is_too_slow_for_most_workers_has_at_most_a_third_left_out() {
+    let mut story = of_three();
+    story.connect("d").connect("e").connect("f").wait(5_000);
+    story.probe_takes = |name, _, _| if name == "a" { 10 } else { NEVER };
+    story.suspicion(&["b", "c", "d", "e", "f"], OBJECT, 10_000);
+    assert!(story.left_out.len() <= 2, "most workers are left out: {:?}", story.left_out);
+}
