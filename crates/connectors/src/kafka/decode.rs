@@ -65,6 +65,7 @@ impl Decoder {
                 &target,
                 settings.format,
                 &settings.serialization,
+                &settings.topic,
                 history,
                 target.relation.merges_partitions(),
             )?,

@@ -73,8 +73,8 @@ impl<'a> Merge<'a> {
     pub fn new(brokers: &'a Brokers, partitions: usize, progress: &Progress) -> Self {
         let partition = |number| Partition { next: progress.next(number), ..Partition::default() };
         let settings = &brokers.settings;
-        let lsns =
-            (settings.format == Format::Debezium && partitions > 1).then(|| LsnFinder::new(&settings.serialization));
+        let lsns = (settings.format == Format::Debezium && partitions > 1)
+            .then(|| LsnFinder::new(&settings.serialization, &settings.topic));
         let (feed, partitions) = (Feed::new(&brokers.client), (0..partitions as i32).map(partition).collect());
         let (heads, due, awaited, waited, last_fed) = Default::default();
         Self { brokers, feed, partitions, heads, due, awaited, waited, last_fed, lsns }

@@ -9,6 +9,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Certificate, Client, StatusCode, redirect};
 use seamline_core::{Error, Result, SqlState};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::options::{Options, invalid};
@@ -78,10 +79,15 @@ impl Registry {
     }
 
     /// The text of a schema of this `kind`, such as `AVRO`, behind those of all that it refers to. The inner error says why there
-    /// is no such schema.
-    pub async fn fetch(&self, id: u32, kind: &str) -> Result<Result<Vec<String>, String>> {
+    /// is no such schema. The id is looked up in the context that has it under `subject`, or else in the URL's.
+    pub async fn fetch(&self, subject: &str, id: u32, kind: &str) -> Result<Result<Vec<String>, String>> {
         let (client, path) = (self.client()?, format!("schemas/ids/{id}"));
-        let (status, answer) = self.ask(&client, &path, None).await?;
+        let query = format!("subject={}", utf8_percent_encode(subject, ESCAPED));
+        let (status, answer): (_, Answer) = match self.ask(&client, &format!("{path}?{query}"), None).await? {
+            // Its writer may name subjects in another way.
+            (StatusCode::NOT_FOUND, _) => self.ask(&client, &path, None).await?,
+            found => found,
+        };
         if answer.error_code == SCHEMA_NOT_FOUND {
             return Ok(Err("the registry doesn't have it".into()));
         }
@@ -89,6 +95,17 @@ impl Registry {
         let mut open = vec![answer.into_schema().ok_or_else(|| unexpected(status, &path))?];
         if found != kind {
             return Ok(Err(format!("its type is {found}, and the table's format is for {kind}")));
+        }
+        if !open[0].1.is_empty() {
+            let path = format!("{path}/subjects?{query}&deleted=true");
+            match self.ask::<Vec<String>>(&client, &path, None).await? {
+                (_, ref subjects) if let Some(own) = subjects.first() => qualify(&mut open[0].1, own),
+                (status, _) if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS => {
+                    return Err(unexpected(status, &path));
+                }
+                // A registry without contexts may lack this path.
+                _ => {}
+            }
         }
         let (mut texts, mut seen, mut bytes) = (Vec::new(), BTreeSet::new(), open[0].0.len());
         while let Some((_, references)) = open.last_mut() {
@@ -99,8 +116,9 @@ impl Registry {
                 None => texts.extend(open.pop().map(|(text, _)| text)),
                 Some(reference) if seen.insert(reference.clone()) => {
                     let path = format!("{}/{}?deleted=true", versions_of(&reference.subject), reference.version);
-                    let (status, answer) = self.ask(&client, &path, None).await?;
-                    let next = answer.into_schema().ok_or_else(|| unexpected(status, &path))?;
+                    let (status, answer) = self.ask::<Answer>(&client, &path, None).await?;
+                    let mut next = answer.into_schema().ok_or_else(|| unexpected(status, &path))?;
+                    qualify(&mut next.1, &reference.subject);
                     bytes += next.0.len() + next.1.iter().map(|it| it.subject.len()).sum::<usize>();
                     open.push(next);
                 }
@@ -134,7 +152,12 @@ impl Registry {
     }
 
     /// Gets a path, or posts a `body` of JSON to it. What isn't a registry's answer counts as an empty one.
-    async fn ask(&self, client: &Client, path: &str, body: Option<String>) -> Result<(StatusCode, Answer)> {
+    async fn ask<T: DeserializeOwned + Default>(
+        &self,
+        client: &Client,
+        path: &str,
+        body: Option<String>,
+    ) -> Result<(StatusCode, T)> {
         let url = format!("{}/{path}", self.url);
         let mut request = match body {
             Some(body) => client.post(url).header(CONTENT_TYPE, "application/vnd.schemaregistry.v1+json").body(body),
@@ -164,6 +187,19 @@ impl Registry {
 impl Answer {
     fn into_schema(self) -> Option<(String, Vec<Reference>)> {
         Some((self.schema?, self.references.unwrap_or_default()))
+    }
+}
+
+/// The subject under which Confluent's serializers register a topic's `key` or `value`.
+pub fn subject(topic: &str, part: &str) -> String {
+    format!("{topic}-{part}")
+}
+
+/// Puts the references that name no context in that of the subject that has them, which is written `:.context:name`.
+fn qualify(references: &mut [Reference], referrer: &str) {
+    let Some((context, _)) = referrer.strip_prefix(":.").and_then(|rest| rest.split_once(':')) else { return };
+    for reference in references.iter_mut().filter(|reference| !reference.subject.starts_with(":.")) {
+        reference.subject = format!(":.{context}:{}", reference.subject);
     }
 }
 

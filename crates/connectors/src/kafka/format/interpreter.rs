@@ -17,6 +17,7 @@ use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{NullArrays, check_whole, upsert};
 use crate::kafka::message::{Mark, Message};
+use crate::kafka::registry::subject;
 use crate::rows::Rows;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ impl Interpreter {
         target: &Target,
         format: Format,
         serialization: &Serialization,
+        topic: &str,
         mut history: History,
         has_all_partitions: bool,
     ) -> seamline_core::Result<Self> {
@@ -63,7 +65,9 @@ impl Interpreter {
             replaces_nulls,
             has_full_identity,
         };
-        let (schemas, (buffers, envelopes)) = (Schemas::new(serialization, reader.is_debezium), Default::default());
+        let schemas =
+            ["key", "value"].map(|part| Schemas::new(serialization, subject(topic, part), reader.is_debezium));
+        let (buffers, envelopes) = Default::default();
         let parser = Parser { format, reader, schemas, buffers, envelopes };
         let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
         Ok(Self { parser, events, watches_arrays })
@@ -71,7 +75,7 @@ impl Interpreter {
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
     pub fn check_registry(&self) -> seamline_core::Result<()> {
-        self.parser.schemas.iter().try_for_each(Schemas::check_registry)
+        self.parser.schemas.iter().flatten().try_for_each(Schemas::check_registry)
     }
 
     pub fn history(&self) -> &History {
@@ -86,7 +90,7 @@ impl Interpreter {
     /// Takes note that the rows which it has added are gone.
     pub fn end_batch(&mut self) {
         self.events.end_batch();
-        self.parser.schemas.iter_mut().for_each(Schemas::end_batch);
+        self.parser.schemas.iter_mut().flatten().for_each(Schemas::end_batch);
     }
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
@@ -262,8 +266,8 @@ impl Row<'_> {
 struct Parser {
     format: Format,
     reader: Reader,
-    /// None if the messages are JSON.
-    schemas: Option<Schemas>,
+    /// For the key and for the value. None if the messages are JSON.
+    schemas: [Option<Schemas>; 2],
     /// For the key and for the value: the last binary one, and the schema of the last one in JSON.
     buffers: [Buffer; 2],
     envelopes: [LastSchema; 2],
@@ -277,9 +281,9 @@ impl Parser {
         arrays: &ArrayHistory,
     ) -> Result<Parsed<'a>, Reason> {
         let Self { format, reader, schemas, buffers: [key_buffer, value_buffer], envelopes: [of_key, of_value] } = self;
-        let (format, reader) = (*format, &*reader);
+        let (format, reader, [key_schemas, value_schemas]) = (*format, &*reader, schemas);
         let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
-        let value = match (&mut *schemas, value) {
+        let value = match (value_schemas, value) {
             (_, None) => None,
             (Some(schemas), Some(value)) => not_null(schemas.decode(value, &reader.columns, value_buffer)?),
             (None, Some(value)) if binary::is_framed(value) => {
@@ -295,7 +299,7 @@ impl Parser {
                 value.payload.map(|text| Part::new(text, &of_value.schema))
             }
         };
-        let key = match (schemas, key.filter(|_| format != Format::Plain)) {
+        let key = match (key_schemas, key.filter(|_| format != Format::Plain)) {
             (_, None) => None,
             (Some(schemas), Some(key)) if binary::is_framed(key) => {
                 not_null(schemas.decode(key, &reader.columns, key_buffer).map_err(|it| format!("in its key: {it}"))?)

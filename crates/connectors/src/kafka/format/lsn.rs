@@ -4,6 +4,7 @@ use seamline_core::Result;
 
 use super::binary::{Buffer, Schemas, Serialization};
 use super::columns::Columns;
+use crate::kafka::registry::subject;
 
 pub struct LsnFinder {
     schemas: Option<Schemas>,
@@ -11,8 +12,8 @@ pub struct LsnFinder {
 }
 
 impl LsnFinder {
-    pub fn new(serialization: &Serialization) -> Self {
-        Self { schemas: Schemas::new(serialization, true), buffer: Buffer::default() }
+    pub fn new(serialization: &Serialization, topic: &str) -> Self {
+        Self { schemas: Schemas::new(serialization, subject(topic, "value"), true), buffer: Buffer::default() }
     }
 
     /// The last `lsn` in an event, which is that of its `source`. Its JSON isn't parsed, as this only breaks ties: the decoder checks

@@ -5,6 +5,7 @@
 
 mod avro;
 mod protobuf;
+mod subject;
 mod transcript;
 
 use std::collections::BTreeMap;
@@ -13,12 +14,13 @@ use std::sync::Arc;
 use seamline_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use self::subject::Subject;
 use self::transcript::Transcript;
 use super::columns::Columns;
 use super::connect::Schema;
 use super::object::Part;
 use super::record::Reason;
-use crate::kafka::registry::{MAX_SCHEMA_BYTES, OUTAGE, Registry};
+use crate::kafka::registry::{MAX_SCHEMA_BYTES, Registry};
 
 /// About what a cached schema takes besides its text. Messages in another format may have any number of ids.
 const BYTES_PER_SCHEMA: usize = 256;
@@ -39,6 +41,15 @@ impl Serialization {
             Self::Avro(registry) | Self::Protobuf(registry) => Some(registry),
         }
     }
+
+    /// The registry of a binary format, and its name for that format.
+    fn registry_and_kind(&self) -> (&Registry, &'static str) {
+        match self {
+            Self::Json => unreachable!("JSON has no registry"),
+            Self::Avro(registry) => (registry, "AVRO"),
+            Self::Protobuf(registry) => (registry, "PROTOBUF"),
+        }
+    }
 }
 
 /// A writer's schema, prepared for one table.
@@ -54,9 +65,10 @@ pub struct Buffer {
     schema: Arc<Schema>,
 }
 
-/// The schemas that one table has met.
+/// The schemas that one table has met in its keys, or in its values.
 pub struct Schemas {
     serialization: Serialization,
+    subject: Subject,
     /// Whether the values are change events.
     has_events: bool,
     cache: BTreeMap<u32, Result<Codec, Reason>>,
@@ -70,10 +82,11 @@ pub fn is_framed(bytes: &[u8]) -> bool {
 
 impl Schemas {
     /// None for JSON.
-    pub fn new(serialization: &Serialization, has_events: bool) -> Option<Self> {
+    pub fn new(serialization: &Serialization, subject: String, has_events: bool) -> Option<Self> {
         let (cache, cached_bytes, outage) = Default::default();
         serialization.registry().map(|_| Self {
             serialization: serialization.clone(),
+            subject: Subject::new(subject),
             has_events,
             cache,
             cached_bytes,
@@ -87,6 +100,7 @@ impl Schemas {
             return Err("it doesn't begin with a zero and a schema's id, as a registry's serializer writes them".into());
         };
         let (id, Buffer { transcript, schema }) = (u32::from_be_bytes(id), buffer);
+        self.recheck(id);
         transcript.begin(value.len());
         let described = match self.codec(id, columns).map_err(|reason| format!("schema {id}: {reason}"))? {
             Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|()| described.clone()),
@@ -99,6 +113,17 @@ impl Schemas {
     /// Fails if the registry couldn't be asked, which makes all that has been decoded since void.
     pub fn check_registry(&self) -> Result<()> {
         self.outage.clone().map_or(Ok(()), Err)
+    }
+
+    /// Forgets a schema if the registry has given its id to another. A registry that is down, or has lost it, changes nothing.
+    fn recheck(&mut self, id: u32) {
+        if self.subject.is_due(id) {
+            let (registry, kind) = self.serialization.registry_and_kind();
+            drop(self.subject.fetch(registry, id, kind));
+            if self.subject.check_unambiguous(id).is_err() {
+                self.cache.remove(&id);
+            }
+        }
     }
 
     /// Forgets which schemas were missing, as the registry may get them yet.
@@ -120,23 +145,17 @@ impl Schemas {
     }
 
     fn fetch(&mut self, id: u32, columns: &Columns) -> Result<Result<Codec, Reason>> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(|error| OUTAGE.error(format!("the schema registry can't be asked: {error}")))?;
-        let mut texts = |registry: &Registry, kind| {
-            let texts = runtime.block_on(registry.fetch(id, kind))?;
-            self.cached_bytes += BYTES_PER_SCHEMA + texts.iter().flatten().map(String::len).sum::<usize>();
-            Ok::<_, Error>(texts)
-        };
+        let (registry, kind) = self.serialization.registry_and_kind();
+        let texts = self.subject.fetch(registry, id, kind)?;
+        self.cached_bytes += BYTES_PER_SCHEMA + texts.iter().flatten().map(String::len).sum::<usize>();
         Ok(match &self.serialization {
             Serialization::Json => unreachable!("JSON has no registry"),
-            Serialization::Avro(registry) => texts(registry, "AVRO")?.and_then(|texts| {
+            Serialization::Avro(_) => texts.and_then(|texts| {
                 let schema = avro::Schema::parse(texts.iter().map(String::as_str))?;
                 let described = Arc::new(avro::describe(&schema, self.has_events, columns));
                 Ok(Codec::Avro(schema, described))
             }),
-            Serialization::Protobuf(registry) => {
-                texts(registry, "PROTOBUF")?.and_then(|texts| protobuf::Codec::new(&texts).map(Codec::Protobuf))
-            }
+            Serialization::Protobuf(_) => texts.and_then(|texts| protobuf::Codec::new(&texts).map(Codec::Protobuf)),
         })
     }
 }

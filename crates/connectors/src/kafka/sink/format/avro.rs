@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Encoder;
-use crate::kafka::registry::Registry;
+use crate::kafka::registry::{Registry, subject};
 use crate::options::invalid;
 
 /// The precision of a `numeric` whose own was inferred, and so may change when its view is replaced.
@@ -39,7 +39,7 @@ impl RegisteredSchema {
         }
         let fields = described(fields);
         let schema = json!({"type": "record", "namespace": "seamline", "name": part, "fields": fields});
-        let id = registry.register(&format!("{topic}-{part}"), &schema.to_string()).await;
+        let id = registry.register(&subject(topic, part), &schema.to_string()).await;
         Ok(Self { id: id.map_err(|error| invalid(error.message))?, fields: fields.to_string() })
     }
 
