@@ -28,6 +28,9 @@ enum C {
 #[derive(Clone, Default)]
 pub(super) struct InC {
     columns: BTreeMap<Id, C>,
+    /// The arguments of the functions whose bodies are being bound, if those were written with `RETURN`. PostgreSQL binds such a
+    /// body when it is created, so its parameters have the default collation, whichever the arguments have.
+    pub in_default: Vec<Scalar>,
     /// Whether text was put in order before any table with a linguistic default had been met.
     has_unchecked_order: bool,
     /// Whether a call has been bound that a followed table could need a guard for.
@@ -40,7 +43,7 @@ impl InC {
     #[recursive]
     fn of(&self, value: &Scalar) -> Option<C> {
         match &value.node {
-            _ if !value.ty.is_collatable() => None,
+            _ if !value.ty.is_collatable() || self.in_default.contains(value) => None,
             Node::Column(id) => self.columns.get(id).copied(),
             // A `name` is in `C`, unless it was made of other text.
             Node::Literal(_) => (value.ty == Type::Name).then_some(C::Upstream),

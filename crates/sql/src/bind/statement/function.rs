@@ -180,9 +180,17 @@ impl<'a> Binder<'a> {
         self.scope().names = function.columns.iter().zip(&arguments).map(name).collect();
         let are_given =
             Scalar::all(arguments.iter().filter(|_| is_strict).map(|value| value.is_null().not()).collect());
+        let outer_arguments = self.in_c.in_default.len();
+        // Only a body that isn't quoted keeps the zone of its creation.
+        if function.sql().is_some_and(|sql| sql.zone.is_some()) {
+            let texts = arguments.iter().filter(|it| it.ty.is_collatable() && it.ty != Type::Name);
+            self.in_c.in_default.extend(texts.cloned());
+        }
         self.arguments = arguments;
 
-        let value = self.expr(&expr)?;
+        let value = self.expr(&expr);
+        self.in_c.in_default.truncate(outer_arguments);
+        let value = value?;
         let scope = self.scope();
         let is_of_one_row = scope.aggregates.is_empty()
             && scope.groupings.is_empty()
