@@ -36,8 +36,8 @@ pub struct Job {
     bound_to: Mutex<Arc<Catalog>>,
     last: Mutex<Option<Shared<Acknowledgement>>>,
     troubles: Mutex<BTreeMap<RelationId, String>>,
-    /// For each relation whose lag it reports: as of when that is complete, and when the next report may be made.
-    lags: Mutex<BTreeMap<RelationId, (Instant, Instant)>>,
+    /// For each relation whose lag it reports: as of when that is complete, if known, and when the next report may be made.
+    lags: Mutex<BTreeMap<RelationId, (Option<Instant>, Instant)>>,
 }
 
 impl Job {
@@ -89,14 +89,15 @@ impl Job {
     }
 
     /// Says that a source or a sink has all that there was at some time, and lacks so many `messages`. Until such a time is known,
-    /// its lag counts from the first call.
+    /// its lag has no bound: the age is [`Duration::MAX`], which users see as NULL.
     pub fn report_lag(&self, relation: RelationId, complete_at: Option<Instant>, messages: Option<u64>) {
         let (now, mut lags) = (Instant::now(), self.lags.lock());
-        let (since, due) = lags.entry(relation).or_insert((now, now));
-        *since = complete_at.unwrap_or(*since);
+        let (since, due) = lags.entry(relation).or_insert((None, now));
+        *since = complete_at.or(*since);
         if now >= *due {
             *due = now + LAG_REPORT_PAUSE;
-            self.source_writer.report_lag(relation, Some(Lag { age: now - *since, messages }));
+            let age = since.map_or(Duration::MAX, |since| now - since);
+            self.source_writer.report_lag(relation, Some(Lag { age, messages }));
         }
     }
 

@@ -25,6 +25,7 @@ pub use bind::{Context, expired_rows};
 pub use effect::Effect;
 pub use introspect::pg_catalog::load_pg_catalog;
 pub use introspect::sources::{Rejected, rejected, unreadable};
+pub use introspect::system::lag_seconds;
 pub use parse::{Control, TransactionMode};
 pub use parsed::{Description, Parsed, SHORT_TEXT_BYTES, error_check, parse};
 pub use read::{Effort, Field, LookupPlan, Query, limit_reads, move_long_reads};

@@ -30,7 +30,8 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
-const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 17] = [

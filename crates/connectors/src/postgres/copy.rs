@@ -20,11 +20,11 @@ use seamline_core::cluster::Command;
 use seamline_core::source::SourceState;
 use seamline_core::source_writer::Batch;
 use seamline_core::write::Write;
-use seamline_core::{Changes, Error, Result, SqlState};
+use seamline_core::{Changes, Error, Result};
 use seamline_sql::Target;
 use tokio::time::sleep;
 
-use super::connection::{Connection, Purpose};
+use super::connection::{Connection, INSUFFICIENT_PRIVILEGE, Purpose};
 use super::difference::Difference;
 use super::encoding::{Encoding, SEND_AS_STORED};
 use super::link::Link;
@@ -45,8 +45,6 @@ use crate::vault::plain;
 const BATCH_BYTES: usize = 4 << 20;
 /// How often a copy asks whether its lock holds anyone up, and so about the longest that it does.
 const BLOCKING_POLL: Duration = Duration::from_millis(250);
-
-const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
 
 /// A snapshot that other connections can take up, while the one that has exported it is left alone.
 struct Exported {

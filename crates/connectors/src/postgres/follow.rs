@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::Shared;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::cluster::Acknowledgement;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Purpose, Reader, Writer, within};
 use super::encoding::Encoding;
+use super::lag::{LagMeter, LogEnd};
 use super::log::{Log, Misfit};
 use super::publication::Publication;
 use super::settings::Database;
@@ -40,6 +42,8 @@ const SILENCE: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// For each major version up to 17, the first `server_version_num` whose sender doesn't keep outdated catalog entries.
 const FIRST_WITHOUT_STALE_CACHES: [u32; 5] = [130021, 140018, 150013, 160009, 170005];
+/// The first `server_version_num` that can send logical messages. Earlier ones send a marker's transaction unasked.
+const FIRST_WITH_MESSAGES: u32 = 140000;
 
 /// What takes effect once all before it is committed.
 enum Admitted {
@@ -76,11 +80,13 @@ impl Follow<'_, '_> {
         let name = escape_literal(&slot::Reader::name_for(&job.vault.known_owner().await?));
         let mut connection = Connection::open(database, Purpose::Replication).await?;
         connection.query(&format!("SET application_name = {name}")).await?;
+        let has_messages = slot::server_version(&mut connection).await? >= FIRST_WITH_MESSAGES;
         let encoding = Encoding::take_over(&mut connection).await?;
         // A command of replication has no escapes with backslashes.
         let publication = escape_identifier(Publication::of(database, slot).name).replace('\'', "''");
         let name = escape_identifier(slot);
-        let options = format!("proto_version '1', publication_names '{publication}'");
+        let messages = if has_messages { ", messages 'true'" } else { "" };
+        let options = format!("proto_version '1', publication_names '{publication}'{messages}");
         let start = format!("START_REPLICATION SLOT {name} LOGICAL {:X}/{:X} ({options})", from >> 32, from as u32);
         connection.query(&start).await.map(|_| (connection, encoding))
     }
@@ -137,12 +143,17 @@ impl Follow<'_, '_> {
         // The log up to just this place is admitted at once, like one transaction. The message that passes it is put off.
         let (mut held_until, mut put_off) = (None, None);
         let mut restarts = if self.has_stale_caches().await? { log.offsets_ahead() } else { BTreeSet::new() };
-        // A server that has sent no transaction between two keepalives is taken to have none.
-        let (mut read_through, mut is_quiet) = (None, false);
+        let mut lag = LagMeter::new(self.log_end().await?);
         loop {
+            if log.needs_marker() {
+                log.expect_marker(within(TIMEOUT, self.validator.lock().await.keeper().write_marker()).await?);
+            }
+            if !log.in_transaction() && lag.is_due() {
+                lag.aim_at(self.log_end().await?, log.position());
+            }
             if !log.in_transaction() && log.is_level() && !log.has_moved() {
                 level.notify_one();
-                if let Some(at) = read_through.take() {
+                if let Some(at) = lag.take(log.position()) {
                     let _ = admitted.send(Admitted::CompleteAt(at));
                 }
             }
@@ -153,20 +164,9 @@ impl Follow<'_, '_> {
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
                 message = async { match put_off.take() { Some(message) => Ok(message), None => reader.event().await } } => {
-                    let (message, encoding) = (message?, self.encoding.as_ref());
-                    let recoded = encoding.map(|it| wire::recoded(&message, |bytes| it.decode(bytes))).transpose()?;
-                    let message = recoded.map_or(message, Into::into);
+                    let message = in_utf8(message?, self.encoding.as_ref())?;
                     (has_heard, was_idle) = (true, false);
                     let mut event = Event::parse(&message)?;
-                    match event {
-                        Event::Begin(_, time, _) => {
-                            (read_through, is_quiet) = (Instant::now().checked_sub(wire::delay(&message, time)), false);
-                        }
-                        Event::Passed(_) if !log.in_transaction() && replace(&mut is_quiet, true) => {
-                            read_through = Some(Instant::now());
-                        }
-                        _ => {}
-                    }
                     if let Some(&offset) = restarts.first() && log.would_pass(&event, offset) {
                         restarts.remove(&offset);
                         reader = self.restart(offset, writer).await?;
@@ -174,6 +174,11 @@ impl Follow<'_, '_> {
                     }
                     if let Some(until) = held_until && log.position() < until && log.would_pass(&event, until) {
                         (event, put_off) = (Event::Passed(until), Some(message.clone()));
+                    }
+                    match event {
+                        Event::Begin(_, time, _) => lag.note_commit(time),
+                        Event::Passed(position) if put_off.is_none() => lag.note_keepalive(wire::sent_at(&message), position),
+                        _ => {}
                     }
                     if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
                         return Ok(misfits);
@@ -217,15 +222,18 @@ impl Follow<'_, '_> {
             if let Some(harmed) = spool.prepare(&last).await? {
                 return Ok(vec![harmed]);
             }
-            let _busy = self.busy.lock().await;
+            let busy = self.busy.lock().await;
             // Until the tables are level, what has been read is still needed to check their history tokens.
             let _ = admitted.send(Admitted::Batch(spool.apply(last).await?, log.is_level().then(|| log.position())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
+            // A session that is ending gets the lock first. It may have left a query half done on the validator's connection.
+            drop(busy);
+            drop(self.busy.lock().await);
         }
     }
 
     async fn has_stale_caches(&self) -> Result<bool> {
-        let version = within(TIMEOUT, self.validator.lock().await.keeper().server_version()).await?;
+        let version = within(TIMEOUT, slot::server_version(self.validator.lock().await.keeper().connection())).await?;
         let fixed = FIRST_WITHOUT_STALE_CACHES.into_iter().find(|fixed| fixed / 10_000 >= version / 10_000);
         Ok(fixed.is_some_and(|fixed| version < fixed))
     }
@@ -236,6 +244,10 @@ impl Follow<'_, '_> {
         let (connection, _) = within(TIMEOUT, Self::connect(self.job, self.database, self.slot, from)).await?;
         *writer.lock().await = connection.writer;
         Ok(connection.reader)
+    }
+
+    async fn log_end(&self) -> Result<LogEnd> {
+        within(TIMEOUT, self.validator.lock().await.keeper().log_end()).await
     }
 
     async fn is_server_idle(&self) -> Result<bool> {
@@ -254,6 +266,12 @@ impl Follow<'_, '_> {
         log.relink(validator.links());
         Ok(misfits)
     }
+}
+
+/// A message of a stream that has this `encoding`, or else UTF-8.
+pub fn in_utf8(message: Bytes, encoding: Option<&Encoding>) -> Result<Bytes> {
+    let recoded = encoding.map(|it| wire::recoded(&message, |bytes| it.decode(bytes))).transpose()?;
+    Ok(recoded.map_or(message, Into::into))
 }
 
 /// If the connection is broken, that is for its reader to find, between transactions.

@@ -40,7 +40,7 @@ pub struct Link {
     /// check that found it. The log must show that truncation before that place.
     #[serde(default)]
     pub truncations: BTreeMap<u32, Lsn>,
-    /// The OIDs of such partitions that were [being altered](Member::is_being_altered) again. The next check judges them anew.
+    /// Only in links from before format 28: the OIDs of such partitions whose truncation was believed without evidence.
     #[serde(default)]
     pub unconfirmed: BTreeSet<u32>,
     /// This table's columns that upstream has dropped. The next session takes them out of the shape.
@@ -316,9 +316,12 @@ impl Link {
         let found = next.shape.perhaps_unlogged_since(&self.shape).filter_map(|(_, it)| Some((it.truncated_in?, due)));
         let truncations = self.truncations.clone().into_iter().filter(|&(_, by)| by > log_start).chain(found).collect();
         let whole_from = if next.shape.version == self.shape.version { self.whole_from } else { log_end };
-        let unconfirmed = self.perhaps_unlogged(&next.shape).filter(|(_, it)| it.is_being_altered);
-        let unconfirmed = unconfirmed.map(|(oid, _)| oid).collect();
-        Self { earlier: earlier.collect(), whole_from, truncations, unconfirmed, ..next }
+        Self { earlier: earlier.collect(), whole_from, truncations, ..next }
+    }
+
+    /// Whether a running transaction hides whether a partition was truncated. If it truncates that too, its commit settles it.
+    pub fn is_undecided(&self, now: &Shape) -> bool {
+        now.oid == self.shape.oid && self.perhaps_unlogged(now).any(|(_, leaf)| leaf.is_being_altered)
     }
 
     /// The partitions that must be shown to have been truncated, as they may otherwise have been unlogged.

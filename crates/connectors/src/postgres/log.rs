@@ -58,6 +58,10 @@ pub struct Log {
     transaction: Option<HistoryToken>,
     /// The id of the latest transaction.
     transaction_id: u32,
+    /// Whether the tables may rest on a copy or a check that no [marker](super::position) has been written after.
+    needs_marker: bool,
+    /// The transaction ids of the markers that have been written and not yet read.
+    markers: BTreeSet<u32>,
     bytes: usize,
     evidence: Evidence,
 }
@@ -105,6 +109,10 @@ impl Misfit {
         Self(table, Remedy::Suspend(SourceState::Recopying { reason, has_copy: false }))
     }
 
+    pub fn is_stop(&self) -> bool {
+        matches!(self.1, Remedy::Suspend(SourceState::Stopped(_)))
+    }
+
     /// It has lost columns.
     pub fn relink(table: RelationId, link: Link) -> Self {
         Self(table, Remedy::Relink(link.into()))
@@ -138,6 +146,8 @@ impl Log {
             last,
             transaction: None,
             transaction_id: 0,
+            needs_marker: true,
+            markers: BTreeSet::new(),
             bytes: 0,
             evidence,
         }
@@ -152,8 +162,18 @@ impl Log {
     pub fn relink(&mut self, links: &BTreeMap<RelationId, Link>) {
         if self.followers.iter().any(|follower| follower.link != links[&follower.mirror.table()]) {
             self.followers.iter_mut().for_each(|follower| follower.link = links[&follower.mirror.table()].clone());
-            self.routes = routes(&self.followers);
+            (self.routes, self.needs_marker) = (routes(&self.followers), true);
         }
+    }
+
+    pub fn needs_marker(&self) -> bool {
+        self.needs_marker
+    }
+
+    /// Notes the transaction id of the marker that has just been written, if the user may write one.
+    pub fn expect_marker(&mut self, id: Option<u32>) {
+        self.markers.extend(id);
+        self.needs_marker = false;
     }
 
     pub fn position(&self) -> Lsn {
@@ -168,10 +188,6 @@ impl Log {
     /// Whether `event` shows that all transactions that commit before `offset` have been taken.
     pub fn would_pass(&self, event: &Event, offset: Lsn) -> bool {
         !self.in_transaction() && matches!(*event, Event::Begin(at, ..) | Event::Passed(at) if at >= offset)
-    }
-
-    fn reached(&self) -> LsnWithToken {
-        LsnWithToken { offset: self.position, history_token: self.last }
     }
 
     pub fn is_level(&self) -> bool {
@@ -196,7 +212,10 @@ impl Log {
     /// Whether there is anything to cut.
     pub fn has_moved(&self) -> bool {
         self.position > self.cut_at
-            || self.followers.iter().any(|it| it.is_under_way() && it.position != self.reached())
+            || self
+                .followers
+                .iter()
+                .any(|it| it.is_under_way() && it.position != it.position.advanced(self.position, self.last))
     }
 
     pub fn tables(&self) -> Vec<RelationId> {
@@ -227,9 +246,15 @@ impl Log {
     pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Vec<Misfit>> {
         match (event, self.transaction) {
             (Event::Begin(at, time, id), None) => {
-                (self.transaction, self.transaction_id) = (Some(HistoryToken::Commit { at, time }), id);
+                let (transaction, misfits) = (HistoryToken::Commit { at, time }, self.reach(at));
+                (self.transaction, self.transaction_id) = (Some(transaction), id);
                 self.evidence.transactions.push(id);
-                return Ok(self.reach(at));
+                // An earlier session's marker matters only if it is a table's history token.
+                if self.markers.remove(&id) || self.followers.iter().any(|it| it.position.history_token == transaction)
+                {
+                    self.last = transaction;
+                }
+                return Ok(misfits);
             }
             (Event::Commit(end), Some(_)) | (Event::Passed(end), None) => {
                 (self.position, self.transaction) = (self.position.max(end), None);
@@ -297,6 +322,20 @@ impl Log {
         Ok(Vec::new())
     }
 
+    /// Like [`Self::take`], but only checks the tables' history tokens. Nothing may be cut afterwards.
+    pub fn skim(&mut self, event: Event) -> Result<Vec<Misfit>> {
+        if let (Event::Change { .. } | Event::Truncate(_), Some(transaction)) = (&event, self.transaction) {
+            self.last = transaction;
+            return Ok(Vec::new());
+        }
+        self.take(event, &RowSizes::default())
+    }
+
+    /// Whether the log has been found to agree with every table's history token.
+    pub fn has_reached_all(&self) -> bool {
+        self.followers.iter().all(|follower| follower.is_reached)
+    }
+
     /// About the transactions that have been taken since the last call.
     pub fn take_evidence(&mut self) -> Evidence {
         self.followers.iter_mut().for_each(|follower| follower.noted.clear());
@@ -305,9 +344,10 @@ impl Log {
 
     /// All that has been taken since the last call. Inside a transaction it has no offsets, and must not commit alone.
     pub fn cut(&mut self) -> Result<Batch> {
-        let (mut batch, reached) = (Batch::default(), self.reached());
+        let mut batch = Batch::default();
         for follower in &mut self.followers {
             batch.writes.extend(follower.mirror.cut()?);
+            let reached = follower.position.advanced(self.position, self.last);
             if self.transaction.is_none() && follower.is_under_way() && follower.position != reached {
                 follower.position = reached;
                 batch.offsets.push(reached.of_table(follower.mirror.table()));

@@ -16,6 +16,7 @@ mod copy;
 mod difference;
 mod encoding;
 mod follow;
+mod lag;
 mod link;
 mod log;
 mod mirror;

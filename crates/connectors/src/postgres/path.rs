@@ -5,7 +5,8 @@
 //! PostgreSQL prefers the closest overload anywhere on the path, so Seamline's own statements run on [`SAFE_PATH`]. But a
 //! table's triggers, defaults, domains and indexes may name things without a schema, and even planning a `SELECT` looks into
 //! those. So what uses the table runs on the user's path, less the schemas in which a *stranger* may create: a role that can
-//! log in, and can act neither as the user, nor as the owner of the table or of the database.
+//! log in, and can act neither as the user, nor as the owner of the table or of the database. A schema is also left off if a
+//! stranger, who may no longer create there, owns a function or an operator in it that overloads another's on the path.
 
 use postgres_protocol::escape::escape_literal;
 
@@ -13,8 +14,17 @@ use postgres_protocol::escape::escape_literal;
 pub const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
 
 /// Added to an error that a name inside a function has caused.
-pub const HINT: &str = "schemas in which other users may create are left off the search path; if that is the cause, \
-    name the schema in the function, or give that a SET search_path";
+pub const HINT: &str = "schemas in which other users may create, or own an overload, are left off the search path; \
+    if that is the cause, name the schema in the function, or give that a SET search_path";
+
+/// The schema and the owner of each function or operator that shares its name with one of another owner on the user's path.
+/// Those with an OID below 16384 are PostgreSQL's own.
+const OVERLOADS: &str = "WITH path AS (
+        SELECT oid FROM pg_namespace WHERE nspname = ANY(current_setting('seamline.schemas')::name[] || 'pg_catalog'::name))
+    SELECT pronamespace AS namespace, proowner AS owner FROM pg_proc own WHERE oid >= 16384 AND pronamespace IN (TABLE path)
+        AND EXISTS (SELECT FROM pg_proc WHERE proname = own.proname AND proowner <> own.proowner AND pronamespace IN (TABLE path))
+    UNION SELECT oprnamespace, oprowner FROM pg_operator own WHERE oid >= 16384 AND oprnamespace IN (TABLE path)
+        AND EXISTS (SELECT FROM pg_operator WHERE oprname = own.oprname AND oprowner <> own.oprowner AND oprnamespace IN (TABLE path))";
 
 /// Has `sql` run on the user's whole path. It may only look up names, and must name the schema of all that it calls.
 pub fn on_users_path(sql: &str) -> String {
@@ -29,12 +39,14 @@ pub fn on_trusted_path(table: &str, sql: &str) -> String {
     );
     format!(
         "{remember} SELECT WHERE set_config('search_path', array_to_string(ARRAY(
+            WITH overloads AS MATERIALIZED ({OVERLOADS})
             SELECT quote_ident(nspname)
             FROM unnest(current_setting('seamline.schemas')::name[]) WITH ORDINALITY path(nspname, place)
                 JOIN pg_namespace USING (nspname)
             WHERE NOT EXISTS (
                 SELECT FROM pg_roles r, pg_class t, pg_database d,
-                    (SELECT grantee FROM aclexplode(nspacl) WHERE privilege_type = 'CREATE' UNION SELECT nspowner) creators
+                    (SELECT grantee FROM aclexplode(nspacl) WHERE privilege_type = 'CREATE' UNION SELECT nspowner
+                        UNION SELECT owner FROM overloads WHERE namespace = pg_namespace.oid) creators
                 WHERE t.oid = {}::regclass AND datname = current_database() AND rolcanlogin
                     AND CASE grantee WHEN 0 THEN true ELSE pg_has_role(r.oid, grantee, 'MEMBER') END
                     AND NOT (rolname = session_user OR pg_has_role(r.oid, current_user, 'MEMBER')

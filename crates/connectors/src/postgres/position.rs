@@ -5,6 +5,10 @@
 //! A database that is restored from a snapshot of its disk has the same slot, system identifier and timeline, and writes
 //! other transactions at the same places. But a slot is only told of what the tables hold, so the log before the slot's
 //! start is beyond doubt. The rest is read again, and its last transaction before the offset must be the [`HistoryToken`].
+//!
+//! That transaction vouches only for what came before it, and a table also rests on what the log doesn't have: its copy, and the
+//! catalog as it was last checked. So each is followed by a *marker*, a transaction of Seamline's own that changes no table and
+//! counts as a history token. Until a copy has a transaction behind it, it holds only while the server keeps running.
 
 use seamline_core::source_writer::Offset;
 use seamline_core::{RelationId, Result, SqlState};
@@ -25,14 +29,14 @@ pub struct LsnWithToken {
     pub history_token: HistoryToken,
 }
 
-/// What was seen before an offset. Only transactions with published changes count, as servers differ in sending others.
+/// What was seen before an offset. Only markers and transactions with published changes count, as servers differ in sending others.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum HistoryToken {
     /// The last transaction: where it commits, and when by upstream's clock.
     Commit { at: Lsn, time: u64 },
-    /// There was no transaction at this place or later.
+    /// There was no transaction at this place or later. The place is one at which the slot has started.
     Quiet { since: Lsn },
-    /// The offset is a copy's, and the log has not been read up to it yet.
+    /// No transaction has been seen since the table's copy.
     Copy {
         /// When the server had started. Its history can only change while it is stopped.
         server_start: u64,
@@ -54,11 +58,23 @@ impl LsnWithToken {
         (table, PRODUCER.into(), Offset { last: self.offset, history_token })
     }
 
-    /// Whether it may be a place in this server's log, as far as that can be told without reading it.
-    pub fn may_be_in(self, server: Server) -> bool {
-        let has_restarted =
-            matches!(self.history_token, HistoryToken::Copy { server_start, .. } if server_start != server.start);
-        self.offset <= server.log_end && !has_restarted
+    /// Whether it may be a place in the log of this server, whose slot has this start, as far as that can be told without reading it.
+    pub fn may_be_in(self, server: Server, slot_start: Lsn) -> bool {
+        self.offset <= server.log_end
+            && match self.history_token {
+                HistoryToken::Commit { .. } => true,
+                HistoryToken::Quiet { since } => since <= slot_start,
+                HistoryToken::Copy { server_start, .. } => server_start == server.start,
+            }
+    }
+
+    /// Moves on to an `offset` that has `last` before it. A transaction from before a copy doesn't vouch for that copy.
+    pub fn advanced(self, offset: Lsn, last: HistoryToken) -> Self {
+        let is_new = matches!(last, HistoryToken::Commit { at, .. } if at >= self.offset);
+        match self.history_token {
+            HistoryToken::Copy { .. } if !is_new => Self { offset, ..self },
+            _ => Self { offset, history_token: last },
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! One slot's job: session after session, until no table names it, and it has been removed from its database.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::mem::replace;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::connection::within;
 use super::copy::TableCopy;
 use super::encoding::UNCONVERTIBLE;
-use super::follow::Follow;
+use super::follow::{Follow, in_utf8};
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit, Remedy};
 use super::mirror::Mirror;
@@ -29,13 +29,15 @@ use super::settings::Database;
 use super::slot::{self, Keeper, Reader};
 use super::standby;
 use super::validate::Validator;
-use super::wire::Lsn;
-use crate::job::{Job, RETRY_AFTER, contained, offsets};
+use super::wire::{Event, Lsn};
+use crate::job::{DOWN, Job, RETRY_AFTER, contained, offsets};
 use crate::vault::plain;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A new slot waits for the transactions that are open.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a table's stop may wait for the log to show that a new copy is due instead.
+const SKIM_TIMEOUT: Duration = Duration::from_secs(30);
 /// The class of PostgreSQL's errors for a missing privilege, table or column.
 const ACCESS_RULE_VIOLATION: &str = "42";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
@@ -83,7 +85,7 @@ pub async fn run(job: Job, slot: String, scratch: PathBuf) {
     loop {
         let Err(error) = contained(session(&job, &slot, &scratch, &mut tables)).await else { continue };
         if tables.is_empty() && !replace(&mut has_warned, true) {
-            tracing::warn!(slot, "a slot can't be dropped yet, and keeps its database's log: {error}");
+            tracing::warn!(slot, "a slot can't be dropped yet, and may keep its database's log: {error}");
         }
         tables.iter().for_each(|&table| job.report(table, Some(&error)));
         sleep(RETRY_AFTER).await;
@@ -204,9 +206,11 @@ impl<'a> Session<'a> {
             standby::check(keeper.connection()).await?;
         }
         if self.copied().next().is_none() {
-            keeper.remove().await?;
+            let is_removed = keeper.remove().await?;
             if !self.tables.is_empty() {
                 keeper.create(self.publication()).await?;
+            } else if !is_removed {
+                return Err(DOWN.error("only its publication is left, as a table in that is locked"));
             }
             return Ok(Vec::new());
         }
@@ -214,7 +218,7 @@ impl<'a> Session<'a> {
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
         let misfit = |(table, position): (&Table, LsnWithToken)| match start {
             Some(start) if start <= position.offset => {
-                (!position.may_be_in(server)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
+                (!position.may_be_in(server, start)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
             }
             _ => Some(Misfit::stop(table.target.table, reason.clone())),
         };
@@ -233,7 +237,12 @@ impl<'a> Session<'a> {
         let start = within(CHECK_TIMEOUT, keeper.position()).await?.unwrap_or_default();
         let mut validator = Validator::new(self.job, keeper, self.publication(), links).await?;
         let misfits = validator.check(&Evidence::default()).await?;
-        if !misfits.is_empty() {
+        if misfits.iter().any(Misfit::is_stop)
+            && let diverged = self.diverged(start, validator.links()).await?
+            && !diverged.is_empty()
+        {
+            return Ok(diverged);
+        } else if !misfits.is_empty() {
             return Ok(misfits);
         }
         let validator = Mutex::new(validator);
@@ -252,6 +261,33 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// The log from the slot's `start`. The `links` must be from one check. The committed ones may not be, and one table's
+    /// partition would then hide that another lacks it.
+    fn log(&self, start: Lsn, links: &BTreeMap<RelationId, Link>) -> Log {
+        let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
+        Log::new(start, self.copied().map(|(it, position)| (mirror(it), links[&it.target.table].clone(), position)))
+    }
+
+    /// The first tables that the log shows to be from another history. Their links say nothing about this history's catalog, so
+    /// only a new copy can tell whether they must stop.
+    async fn diverged(&self, start: Lsn, links: &BTreeMap<RelationId, Link>) -> Result<Vec<Misfit>> {
+        let skim = async {
+            let (mut log, mut misfits) = (self.log(start, links), Vec::new());
+            let (mut connection, encoding) = Follow::connect(self.job, &self.database, self.slot, start).await?;
+            while misfits.is_empty() && !log.has_reached_all() {
+                let message = in_utf8(connection.reader.event().await?, encoding.as_ref())?;
+                misfits = log.skim(Event::parse(&message)?)?;
+            }
+            Ok(misfits)
+        };
+        // The cause of the stop may make the log unreadable too, as a dropped publication does.
+        match timeout(SKIM_TIMEOUT, skim).await {
+            Ok(Err::<_, Error>(error)) if error.state == DOWN => Err(error),
+            Ok(Ok(misfits)) => Ok(misfits),
+            _ => Ok(Vec::new()),
+        }
+    }
+
     async fn follow(
         &self,
         start: Lsn,
@@ -263,11 +299,7 @@ impl<'a> Session<'a> {
         if self.copied().next().is_none() {
             return pending().await;
         }
-        let mirror = |table: &Table| Mirror::new(table.target.clone(), &table.link, table.rejects.clone());
-        // The committed links may be from different checks, and one table's partition would then hide that another lacks it.
-        let links = validator.lock().await.links().clone();
-        let tables = self.copied().map(|(it, position)| (mirror(it), links[&it.target.table].clone(), position));
-        let log = Log::new(start, tables);
+        let log = self.log(start, validator.lock().await.links());
         let (job, database, slot) = (self.job, &self.database, self.slot);
         let (connection, encoding) = within(CHECK_TIMEOUT, Follow::connect(job, database, slot, start)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));

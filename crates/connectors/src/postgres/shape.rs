@@ -76,7 +76,7 @@ pub struct Member {
     toast: Option<u32>,
     /// The id of the transaction that made that file, if it looks like the work of a `TRUNCATE`, and not of a rewrite.
     pub truncated_in: Option<u32>,
-    /// Whether a running transaction has changed its row in `pg_class`, which hides a part of the evidence for `truncated_in`.
+    /// Whether a running transaction has changed its row in `pg_class`, which hides the evidence for `truncated_in`.
     #[serde(default)]
     pub is_being_altered: bool,
     /// Its own [`Shape::layout`], if that differs.

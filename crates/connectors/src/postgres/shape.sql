@@ -126,7 +126,7 @@ CROSS JOIN LATERAL (
             WHERE c.relkind = 'p' AND NOT EXISTS (SELECT FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global'))
                 AND part.oid = ANY(m.reltoastrelid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = m.oid))
             HAVING min(part.relfilenode::int8) = m.relfilenode::int8 + 1 AND bool_and(part.xmin = m.xmin)
-                AND (writer.is_running OR m.xmax = '0' AND m.oid IN (
+                AND m.xmax = '0' AND m.oid IN (
                     -- In a TRUNCATE, at least every second command leaves a row in pg_class. The two rewrites of an unlogged load
                     -- leave none, and take 6 each or more. A later writer of a row overwrites its cmin, even if it rolls back.
                     SELECT oid FROM (
@@ -135,7 +135,7 @@ CROSS JOIN LATERAL (
                             FROM (SELECT oid, xmin::text::int8, cmin::text::int8 FROM pg_class) versions(oid, xid, command)
                         ) steps(oid, xid, command, step)
                     ) counts(oid, traceless_commands)
-                    WHERE traceless_commands < 10))),
+                    WHERE traceless_commands < 10)),
         'is_being_altered', c.relkind = 'p' AND writer.is_running,
         'layout', nullif(ARRAY(
             SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''

@@ -11,7 +11,8 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Result;
 use tokio::time::{Instant, sleep};
 
-use super::connection::{Connection, Purpose};
+use super::connection::{Connection, INSUFFICIENT_PRIVILEGE, LOCK_NOT_AVAILABLE, Purpose};
+use super::lag::LogEnd;
 use super::position::Server;
 use super::publication::Publication;
 use super::settings::Database;
@@ -29,8 +30,8 @@ const UNPUBLISH_WAIT: Duration = Duration::from_millis(20);
 const PUBLISH_WAIT: Duration = Duration::from_secs(3);
 /// How long dropping the publication waits for a transaction that writes. Its look at the publication takes microseconds.
 const WRITERS_WAIT: Duration = Duration::from_secs(1);
-/// The errors for a table that is locked, hidden from this user, gone or renamed, or whose name has no form in UTF-8.
-const OUT_OF_REACH: &[&str] = &["55P03", "42501", "42P01", "42704", "3F000", "22P05"];
+/// The errors for a table that is hidden from this user, gone or renamed, or whose name has no form in UTF-8.
+const OUT_OF_REACH: &[&str] = &["42501", "42P01", "42704", "3F000", "22P05"];
 
 /// The connection that holds a slot's lock.
 pub struct Keeper {
@@ -86,12 +87,6 @@ impl Keeper {
         Ok(())
     }
 
-    /// The server's `server_version_num`.
-    pub async fn server_version(&mut self) -> Result<u32> {
-        let version = self.connection.column("SELECT current_setting('server_version_num')").await?;
-        version.concat().parse().map_err(|_| violation())
-    }
-
     /// Where the slot's log begins, unless it is gone.
     pub async fn position(&mut self) -> Result<Option<Lsn>> {
         let sql = format!(
@@ -120,32 +115,91 @@ impl Keeper {
         self.connection.query(&sql).await.map(drop)
     }
 
-    pub async fn remove(&mut self) -> Result<()> {
+    /// Writes a [marker](super::position), and returns its transaction's id. Every user may, unless that right has been revoked.
+    pub async fn write_marker(&mut self) -> Result<Option<u32>> {
+        let sql = "SET LOCAL synchronous_commit = local;
+            SELECT txid_current() & 4294967295 FROM pg_logical_emit_message(true, 'seamline', '')";
+        let rows = self.connection.query_unless(sql, &[INSUFFICIENT_PRIVILEGE.as_str()]).await?;
+        rows.map(|rows| rows.concat().concat().parse().map_err(|_| violation())).transpose()
+    }
+
+    /// Where the flushed log ends now.
+    pub async fn log_end(&mut self) -> Result<LogEnd> {
+        let sql = format!(
+            "SELECT (extract(epoch FROM now() - '2000-01-01') * 1e6)::int8, flushed,
+                (flushed - '0/0') % current_setting('wal_block_size')::int = 0 AND EXISTS (
+                    SELECT FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+                    WHERE slot_name = {} AND wait_event IN ('WalSenderWaitForWAL', 'WalSenderWaitForWal'))
+                FROM pg_current_wal_flush_lsn() flushed",
+            self.literal
+        );
+        let asked_at = Instant::now();
+        let [time, place, is_sent] = &self.connection.query_as_login_role(&sql).await?.concat()[..] else {
+            return Err(violation());
+        };
+        Ok(LogEnd {
+            asked_at,
+            server_time: time.parse().map_err(|_| violation())?,
+            place: wire::lsn(place)?,
+            is_sent: is_sent == "t",
+        })
+    }
+
+    /// Drops the slot and its publication, and returns whether nothing is left. A write lists its table's publications without a
+    /// lock, and fails if one of them is then gone. So one that can't be emptied yet is only set aside, for a later call to drop.
+    pub async fn remove(&mut self) -> Result<bool> {
         let literal = &self.literal;
         let slot =
             format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {literal}");
         self.connection.query(&slot).await?;
-        self.part_with_writers().await?;
-        self.connection.query(&format!("DROP PUBLICATION IF EXISTS {}", self.identifier)).await.map(drop)
+        let publications =
+            format!("SELECT pubname, oid FROM pg_publication WHERE pubname IN ({literal}, {literal} || '_' || oid)");
+        let mut is_done = true;
+        for [name, oid] in self.connection.query(&publications).await?.concat().as_chunks().0 {
+            let identifier = escape_identifier(name);
+            if self.empty_publication(name).await? {
+                self.await_writers().await?;
+                self.connection.query(&format!("DROP PUBLICATION IF EXISTS {identifier}")).await?;
+                continue;
+            }
+            is_done = false;
+            if identifier == self.identifier {
+                // One that publishes nothing doesn't make PostgreSQL refuse the updates of a table without a key.
+                let (alter, aside) =
+                    (format!("ALTER PUBLICATION {identifier}"), escape_identifier(&format!("{name}_{oid}")));
+                self.connection.query(&format!("{alter} SET (publish = ''); {alter} RENAME TO {aside}")).await?;
+            }
+        }
+        Ok(is_done)
     }
 
-    /// Empties the publication as far as it can, and waits for the writes that may have listed it. A write lists its table's
-    /// publications without a lock, and fails if one of them is then gone.
-    async fn part_with_writers(&mut self) -> Result<()> {
-        let (literal, identifier) = (&self.literal, &self.identifier);
-        let names = format!("SELECT prrelid::regclass FROM ({}) tables", published(literal));
-        for name in self.connection.query_unless(&names, OUT_OF_REACH).await?.unwrap_or_default().concat() {
-            let wait = UNPUBLISH_WAIT.as_millis();
-            let sql = format!("SET LOCAL lock_timeout = {wait}; ALTER PUBLICATION {identifier} DROP TABLE ONLY {name}");
-            self.connection.query_unless(&sql, OUT_OF_REACH).await?;
-        }
-        let writers = format!(
-            "SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database, pg_publication
-                WHERE pubname = {literal} AND datname = current_database() AND mode = 'RowExclusiveLock'"
+    /// Takes all tables within this user's reach out of a publication, but for those that are locked. Returns whether none was.
+    async fn empty_publication(&mut self, publication: &str) -> Result<bool> {
+        let names = format!(
+            "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = {}",
+            escape_literal(publication)
         );
-        let (earlier, began) = (BTreeSet::from_iter(self.connection.column(&writers).await?), Instant::now());
+        let (identifier, wait, mut is_done) = (escape_identifier(publication), UNPUBLISH_WAIT.as_millis(), true);
+        for name in self.connection.query_unless(&names, OUT_OF_REACH).await?.unwrap_or_default().concat() {
+            let sql = format!("SET LOCAL lock_timeout = {wait}; ALTER PUBLICATION {identifier} DROP TABLE ONLY {name}");
+            match self.connection.query_unless(&sql, OUT_OF_REACH).await {
+                Err(error) if error.state.as_str() == LOCK_NOT_AVAILABLE => {
+                    self.connection.row().await?;
+                    is_done = false;
+                }
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(is_done)
+    }
+
+    /// Waits for the writes that may have listed a publication before it was emptied.
+    async fn await_writers(&mut self) -> Result<()> {
+        let writers = "SELECT virtualtransaction FROM pg_locks JOIN pg_database d ON d.oid = database
+            WHERE datname = current_database() AND mode = 'RowExclusiveLock'";
+        let (earlier, began) = (BTreeSet::from_iter(self.connection.column(writers).await?), Instant::now());
         while began.elapsed() < WRITERS_WAIT
-            && self.connection.column(&writers).await?.iter().any(|writer| earlier.contains(writer))
+            && self.connection.column(writers).await?.iter().any(|writer| earlier.contains(writer))
         {
             sleep(POLL).await;
         }
@@ -241,6 +295,12 @@ pub async fn publish(connection: &mut Connection, slot: &str, table: &Shape) -> 
         true => Ok(()),
         false => Err(DOWN.error(format!("{} is locked upstream, and can't be published yet", table.name))),
     }
+}
+
+/// The server's `server_version_num`.
+pub async fn server_version(connection: &mut Connection) -> Result<u32> {
+    let version = connection.column("SELECT current_setting('server_version_num')").await?;
+    version.concat().parse().map_err(|_| violation())
 }
 
 /// The server as it is now.

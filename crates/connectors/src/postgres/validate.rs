@@ -35,6 +35,11 @@ const VISIBILITY_POLL: Duration = Duration::from_millis(2);
 const POLL_PAUSE: Duration = Duration::from_secs(1);
 /// How long DDL may be at work without writing to the log, before it is taken not to have been committing.
 const COMMIT_TIME: Duration = Duration::from_secs(2);
+/// How long all tables wait for a look at the catalog in which none is [undecided](Link::is_undecided). One that still is gets
+/// copied again.
+const UNDECIDED_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause between two such looks.
+const UNDECIDED_POLL: Duration = Duration::from_millis(10);
 
 /// If the log ends at `$3`: a row for each transaction that may be committing DDL on the relations `$1` or the types `$2`, with
 /// whether it is known to have. What another user's backend is doing may be hidden.
@@ -116,7 +121,15 @@ impl<'a> Validator<'a> {
             within(TIMEOUT, self.await_ddl(end)).await?;
         }
         self.boundaries.retain(|_, unseen| !evidence.transactions.iter().any(|id| unseen.contains(id)));
-        if let Some(changed) = self.read_catalog(&evidence.transactions).await?
+        let began = Instant::now();
+        let changed = loop {
+            let changed = self.read_catalog(&evidence.transactions).await?;
+            if !self.should_look_again(changed.as_ref(), began) {
+                break changed;
+            }
+            sleep(UNDECIDED_POLL).await;
+        };
+        if let Some(changed) = changed
             && let misfits = self.advance(changed, None).await?
             && !misfits.is_empty()
         {
@@ -168,10 +181,16 @@ impl<'a> Validator<'a> {
 
     /// A check that also makes the log's end a boundary, unless partitions change just then.
     async fn add_boundary(&mut self) -> Result<Vec<Misfit>> {
-        let members = array(self.members());
-        let boundary = within(TIMEOUT, Boundary::begin(self.keeper.connection(), &members)).await?;
-        let changed = self.read_catalog(&[]).await?;
-        within(TIMEOUT, self.keeper.connection().query("COMMIT")).await?;
+        let (members, began) = (array(self.members()), Instant::now());
+        let (boundary, changed) = loop {
+            let boundary = within(TIMEOUT, Boundary::begin(self.keeper.connection(), &members)).await?;
+            let changed = self.read_catalog(&[]).await?;
+            within(TIMEOUT, self.keeper.connection().query("COMMIT")).await?;
+            if !self.should_look_again(changed.as_ref(), began) {
+                break (boundary, changed);
+            }
+            sleep(UNDECIDED_POLL).await;
+        };
         let Some(boundary) = boundary else { return Ok(Vec::new()) };
         if let Some(changed) = changed
             && let misfits = self.advance(changed, Some(boundary.place)).await?
@@ -181,6 +200,12 @@ impl<'a> Validator<'a> {
         }
         self.boundaries.insert(boundary.place, boundary.unseen_ddl(&self.members().copied().collect()));
         Ok(Vec::new())
+    }
+
+    /// Whether a check that `began` then should wait for a better look at the catalog than this one.
+    fn should_look_again(&self, changed: Option<&Changed>, began: Instant) -> bool {
+        let is_undecided = |now| self.links.values().any(|link| link.is_undecided(now));
+        began.elapsed() < UNDECIDED_TIMEOUT && changed.is_some_and(|it| it.shapes.iter().any(is_undecided))
     }
 
     /// The catalog in a snapshot that sees these transactions, unless it is as it was when all links last passed.
@@ -248,9 +273,7 @@ impl<'a> Validator<'a> {
             .await?;
         self.links.extend(moved);
         // If the links now have other members or types, the next digest covers those, and so differs.
-        // A rollback changes no digest, but settles an unconfirmed truncation.
-        let is_settled = misfits.is_empty() && self.links.values().all(|link| link.unconfirmed.is_empty());
-        self.valid_digest = is_settled.then_some(digest);
+        self.valid_digest = misfits.is_empty().then_some(digest);
         Ok(misfits)
     }
 }

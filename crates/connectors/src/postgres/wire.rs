@@ -1,7 +1,5 @@
 //! The messages that PostgreSQL sends: rows, and the log as `pgoutput` (version 1) writes it. Values are not copied.
 
-use std::time::Duration;
-
 use seamline_core::{Error, Result, SqlState};
 
 /// A place in the log.
@@ -63,11 +61,10 @@ impl<'a> Event<'a> {
     }
 }
 
-/// How long after this time of a commit the server has sent the message that begins its transaction.
-pub fn delay(begin: &[u8], committed_at: u64) -> Duration {
-    const SENT_AT: usize = 17;
-    let sent_at = begin.get(SENT_AT..).and_then(<[u8]>::first_chunk).map_or(0, |micros| u64::from_be_bytes(*micros));
-    Duration::from_micros(sent_at.saturating_sub(committed_at))
+/// When the server has sent this keepalive, in microseconds since 2000.
+pub fn sent_at(keepalive: &[u8]) -> u64 {
+    const TIME_AT: usize = 9;
+    keepalive.get(TIME_AT..).and_then(<[u8]>::first_chunk).map_or(0, |micros| u64::from_be_bytes(*micros))
 }
 
 /// The same message of a replication stream, with its names and values in UTF-8.

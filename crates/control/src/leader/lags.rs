@@ -22,7 +22,9 @@ impl LagReports {
     pub fn at(&self, now: Duration) -> BTreeMap<RelationId, Lag> {
         let mut lags = BTreeMap::<_, Lag>::new();
         for (&(relation, _), &(heard, lag)) in &self.0 {
-            lags.entry(relation).or_default().add(Lag { age: lag.age + now.saturating_sub(heard), ..lag });
+            lags.entry(relation)
+                .or_default()
+                .add(Lag { age: lag.age.saturating_add(now.saturating_sub(heard)), ..lag });
         }
         lags
     }

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::{CacheStats, Costs, Snapshot, Status};
-use seamline_sql::{rejected, unreadable};
+use seamline_sql::{lag_seconds, rejected, unreadable};
 use tokio::time::timeout;
 
 use super::{Admitted, PROBE_TIMEOUT, Refusal, Site, refusal};
@@ -135,10 +135,10 @@ impl Metrics {
 
         let lags = lags.iter().filter_map(|(&id, lag)| Some((catalog.get(id)?, lag)));
         let (sinks, tables): (Vec<_>, Vec<_>) = lags.partition(|(relation, _)| relation.sink.is_some());
-        let ages = sinks.iter().map(|(sink, lag)| (vec![label("sink", &sink.name)], lag.age.as_secs_f64()));
+        let ages = sinks.iter().filter_map(|(sink, lag)| Some((vec![label("sink", &sink.name)], lag_seconds(lag)?)));
         self.gauges("seamline_sink_lag_seconds", "How far a sink is behind its relation", ages);
         let tables = tables.iter().map(|(table, lag)| (vec![label("table", &table.name)], lag));
-        let ages = tables.clone().map(|(labels, lag)| (labels, lag.age.as_secs_f64()));
+        let ages = tables.clone().filter_map(|(labels, lag)| Some((labels, lag_seconds(lag)?)));
         self.gauges("seamline_source_lag_seconds", "How far a table is behind its source", ages);
         let messages = tables.filter_map(|(labels, lag)| Some((labels, lag.messages? as f64)));
         self.gauges("seamline_source_lag_messages", "The offsets of a table's topic that it lacks", messages);

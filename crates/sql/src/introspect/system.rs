@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
@@ -11,7 +11,7 @@ use futures::{TryStreamExt, stream};
 use seamline_core::access::{Principal, Role};
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::{
-    Cluster, CommitStatus, Costs, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
+    Cluster, CommitStatus, Costs, Lag, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
 use seamline_core::rights::Rights;
@@ -348,8 +348,7 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
         let (count, example) = rejected.get(&id).map(|it| (text(it.count), it.example.clone())).unwrap_or_default();
         let (name, connector) = (text(&table.name), text(&source.connector));
         let lag = status.lags.get(&id);
-        let (seconds, messages) =
-            (lag.and_then(|it| text(it.age.as_secs_f64())), lag.and_then(|it| text(it.messages?)));
+        let (seconds, messages) = (lag.and_then(|it| text(lag_seconds(it)?)), lag.and_then(|it| text(it.messages?)));
         Some(vec![
             name,
             connector,
@@ -366,11 +365,16 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
     snapshot.catalog().iter().filter_map(row).collect()
 }
 
+/// A lag's age, unless a worker knows no bound for it yet.
+pub fn lag_seconds(lag: &Lag) -> Option<f64> {
+    (lag.age < Duration::MAX).then_some(lag.age.as_secs_f64())
+}
+
 fn sinks(catalog: &Catalog, status: &Status) -> Vec<Row> {
     let row = |(id, relation): (RelationId, &Arc<Relation>)| {
         let (sink, error) = (relation.sink.as_ref()?, status.sources_down.get(&id).cloned());
         let state = if error.is_some() { "down" } else { "running" };
-        let lag = status.lags.get(&id).and_then(|lag| text(lag.age.as_secs_f64()));
+        let lag = status.lags.get(&id).and_then(|lag| text(lag_seconds(lag)?));
         Some(vec![text(&relation.name), text(&sink.connector), text(state), error, text(sink), lag])
     };
     catalog.iter().filter_map(row).collect()
