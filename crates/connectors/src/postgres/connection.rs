@@ -21,6 +21,7 @@ use super::settings::{Database, Tls};
 use super::tls;
 use super::wire::{self, Lsn, violation};
 use crate::job::DOWN;
+use crate::options::invalid;
 
 const READ_BYTES: usize = 256 << 10;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
@@ -32,6 +33,8 @@ const KEEPALIVE: TcpKeepalive =
 
 pub const LOCK_NOT_AVAILABLE: &str = "55P03";
 pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
+/// The server answers, but not with the TLS or the kind of login that the options ask for.
+pub const MISMATCH: SqlState = SqlState::new("08004");
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 17] = [
@@ -102,7 +105,7 @@ impl Connection {
             if socket.read_u8().await.map_err(broken)? == b'S' {
                 return Ok(Self::over(tls::secure(socket, database).await?));
             } else if database.tls.iter().any(Tls::is_required) {
-                return Err(DOWN.error("the server doesn't offer TLS"));
+                return Err(MISMATCH.error("the server doesn't offer TLS"));
             }
         }
         Ok(Self::over(socket))
@@ -143,7 +146,7 @@ impl Connection {
                     self.writer.send(|out| frontend::sasl_response(scram.message(), out)).await?;
                 }
                 12 => scram.finish(data).map_err(broken)?,
-                _ => return Err(DOWN.error("the server wants something other than a password")),
+                _ => return Err(MISMATCH.error("the server wants something other than a password")),
             }
         }
     }
@@ -278,11 +281,23 @@ pub async fn within<T>(timeout: Duration, work: impl Future<Output = Result<T>>)
         .map_err(|_| DOWN.error(format!("the server hasn't answered in {timeout:?}")))?
 }
 
+/// Whether an error is of the connection or of the server's present state, and not of what was sent.
+pub fn is_transient(error: &Error) -> bool {
+    ["08", "40", "53", "55006", "55P03", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
+}
+
+/// The error for a client whose statement needed the server: `08006` if it may try again, and `22023` if it must change
+/// something. The server's own SQLSTATE would seem to be about the client's session here.
+pub fn for_client(error: Error) -> Error {
+    let may_pass = is_transient(&error) && ![MISMATCH, SqlState::PROTOCOL_VIOLATION].contains(&error.state);
+    if may_pass { DOWN.error(error.message) } else { invalid(error.message) }
+}
+
 /// From a server that is starting, this code would pass for the cluster's own.
 fn upstream(error: Error) -> Error {
     if error.state == SqlState::UNAVAILABLE { DOWN.error(error.message) } else { error }
 }
 
-fn broken(error: io::Error) -> Error {
+pub fn broken(error: io::Error) -> Error {
     DOWN.error(format!("the connection is broken: {error}"))
 }
