@@ -51,5 +51,5 @@ A row's `cmin` counts the writing commands before it. On PostgreSQL 15 the hidde
 We first expected each command of a `TRUNCATE` to leave a row. An index takes two, so the last of 802 partitions was 1,602 commands in doubt; now a gap of one is free.
 Reading the shape of that table went from 62 ms to 100 ms, in one run each.
 
-A later writer of the row overwrites `cmin`, even if it rolls back. After a rollback the table is copied again. While the writer runs, as the next `TRUNCATE` often does, the truncation
-is believed for now, and each check judges it anew.
+A later writer of the row overwrites `cmin`, even if it rolls back. After a rollback the table is copied again. While the writer runs, as the next `TRUNCATE` often does, the check
+looks again, for up to 5 s. At first it believed the truncation meanwhile, which [let a table lack rows](bugs/truncation-believed-without-evidence.md).

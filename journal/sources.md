@@ -51,6 +51,8 @@ before it, or a digest of the message at it. A session reads that again before i
 | copy again whenever upstream has restarted | a slot's position isn't saved with each confirmation, so every restart would cost all tables |
 | write markers into upstream's log | a write for each commit, also while upstream is idle, and only from PostgreSQL 14 on |
 
+The last transaction didn't vouch for a later copy. That now has [a marker of its own](history-markers.md).
+
 ## A transaction is in one commit, not one epoch
 
 A large transaction goes to a file as it arrives, and is then applied over many epochs. At first the leader committed none of those; [now they are staged](#staging).

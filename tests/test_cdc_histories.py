@@ -1,8 +1,11 @@
 """A followed database goes back in time, to before something that its tables have learnt outside its log."""
 
+import shutil
+import subprocess
+
 import pytest
 
-from harness import Upstream, until
+from harness import Upstream, known_issue, shows_bug, until
 from harness.following import agree, await_error, catch_up
 
 FILLER = "CREATE TABLE filler AS SELECT generate_series(1, {})".format
@@ -60,7 +63,9 @@ def test_a_partition_that_a_restore_brings_back_has_its_rows(cluster, upstream, 
 def test_a_restore_is_noticed_by_a_table_whose_slot_was_made_anew(cluster, upstream, user, recopy):
     if "no marker" in user:
         with upstream.superuser() as superuser:
-            superuser.execute("UPDATE pg_proc SET proacl = '{oracle=X/oracle}' WHERE proname = 'pg_logical_emit_message'")
+            superuser.execute(
+                "UPDATE pg_proc SET proacl = '{oracle=X/oracle}' WHERE proname = 'pg_logical_emit_message'"
+            )
     source = upstream.source("t") if user == "owner" else as_reader(upstream)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY) {source}")
     with upstream.undone():
@@ -132,3 +137,39 @@ def test_a_table_stops_though_the_cause_keeps_its_history_from_being_checked(clu
     cluster.start()
     assert "no longer published" in await_error(cluster, "t", "stopped")
     until(lambda: not upstream.sql("TABLE pg_replication_slots"), "the slot is gone")
+
+
+@known_issue(
+    "a slot of an abandoned history may start behind a table's last transaction, which then can't be read again"
+)
+def test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed(cluster, upstream):
+    data, abandoned = upstream.folder / "data", upstream.folder / "abandoned"
+    cluster.sql(f"CREATE TABLE t {as_reader(upstream)}")
+    with upstream.undone():
+        [[end]] = upstream.sql("INSERT INTO t VALUES (2)", FILLER(30000), "SELECT pg_current_wal_lsn()")
+        agree(cluster, upstream, "SELECT id FROM t")
+        until(
+            lambda: upstream.sql(f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'"), "it moves"
+        )
+        cluster.kill()
+        until(lambda: not upstream.sql("SELECT 1 FROM pg_replication_slots WHERE active"), "the slot is free")
+        # This only has the server save the slot's position now, as it otherwise does from time to time.
+        upstream.sql("SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots")
+        upstream.administer("CHECKPOINT")
+        upstream.crash()
+        subprocess.run(["cp", "-a", data, abandoned], check=True)
+    cluster.start()
+    until(lambda: cluster.logged("has been copied again"), "the first restore is noticed")
+    agree(cluster, upstream, "SELECT id FROM t")
+    upstream.sql(FILLER(60000))
+    agree(cluster, upstream, "SELECT id FROM t")
+    cluster.kill()
+    upstream.crash()
+    shutil.rmtree(data)
+    abandoned.rename(data)
+    upstream.start()
+    upstream.sql("INSERT INTO filler SELECT generate_series(1, 60000)")
+    cluster.start()
+    catch_up(cluster, upstream)
+    with shows_bug():
+        assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,)]

@@ -21,7 +21,8 @@ def test_a_publication_is_not_dropped_while_a_lock_keeps_a_table_in_it(cluster, 
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
     upstream.sql("CREATE TABLE seen (tables bigint); INSERT INTO t VALUES (1)")
     cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
-    note = "BEGIN INSERT INTO public.seen SELECT count(*) FROM pg_publication_rel WHERE prrelid = 'public.t'::regclass; END"
+    count = "SELECT count(*) FROM pg_publication_rel WHERE prrelid = 'public.t'::regclass"
+    note = f"BEGIN INSERT INTO public.seen {count}; END"
     with upstream.superuser() as superuser:
         superuser.execute(f"""CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS $$ {note} $$;
             CREATE EVENT TRIGGER note ON ddl_command_start WHEN tag IN ('DROP PUBLICATION') EXECUTE FUNCTION note()""")

@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, suppress
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, Upstream, in_background, known_issue, outcome, patiently, refused, shows_bug, until
+from harness import PATIENCE_S, Upstream, in_background, outcome, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 from harness.relay import Bandwidth, Relay
 from test_subscribe import Subscriber
@@ -514,7 +514,7 @@ def test_rows_of_an_unlogged_partition_arrive_though_a_later_truncation_is_rolle
         migration.execute("BEGIN; TRUNCATE t" if is_running else "BEGIN; TRUNCATE t; ROLLBACK")
         cluster.start()
         upstream.sql("INSERT INTO other VALUES (1)")
-        agree(cluster, upstream, "SELECT * FROM other")
+        until(lambda: patiently(cluster.sql, "SELECT * FROM other") == [(1,)], "the other table has moved on")
         migration.execute("ROLLBACK")
     until(lambda: cluster.logged("has been copied again"), "the rollback is noticed")
     agree(cluster, upstream, "SELECT * FROM t")
@@ -1083,7 +1083,6 @@ def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
     upstream.sql("UPDATE t SET n = 1")
 
 
-@known_issue("an unlogged load that hides as a truncation is believed while another truncation is open")
 def test_a_table_lacks_no_unlogged_rows_while_a_later_truncation_is_open(cluster, upstream):
     upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
     upstream.sql(WITH_LOW, "ALTER TABLE low SET TABLESPACE cold", "CREATE TABLE other (id int PRIMARY KEY)")
@@ -1095,6 +1094,8 @@ def test_a_table_lacks_no_unlogged_rows_while_a_later_truncation_is_open(cluster
         migration.execute("BEGIN; TRUNCATE t")
         cluster.start()
         upstream.sql("INSERT INTO other VALUES (1)")
-        agree(cluster, upstream, "SELECT * FROM other")
-        with cluster.connect() as connection, shows_bug():
+        until(lambda: patiently(cluster.sql, "SELECT * FROM other") == [(1,)], "the other table has moved on")
+        with cluster.connect() as connection:
             assert (read := outcome(connection, "SELECT id FROM t")).sqlstate == "55000" or read.rows == [(b"1",)]
+        migration.execute("INSERT INTO t VALUES (2); COMMIT")
+    agree(cluster, upstream, "SELECT * FROM t")

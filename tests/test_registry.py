@@ -30,7 +30,7 @@ FORMATS = {
 
 
 class WithContext(Handler):
-    """The server's `linked` has the subjects of the context `.linked`, each with one entry, in the order of their ids."""
+    """The server's `linked` has the subjects of the context `.linked`, in the order of their entries' ids."""
 
     def do_GET(self):  # noqa: N802
         url, linked = urlsplit(self.path), self.server.linked

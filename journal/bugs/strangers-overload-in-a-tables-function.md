@@ -6,7 +6,7 @@
 - **Cause.** Statements that use the table ran on the user's whole search path, as leaving it had made [ordinary tables unusable](receivers-functions-off-their-path.md).
 - **Fix.** They run on the schemas of that path in which no stranger may create (`connectors/postgres/path.rs`), chosen anew for each statement.
 - **Also checked.** Rights by `PUBLIC`, by a group that takes `SET ROLE`, and rights that come while a sink is connected. Looking for strangers' objects, instead of their rights, would
-  refuse less, but a stranger could create one just after the look. What a stranger left behind before losing the right is still found.
+  refuse less, but a stranger could create one just after the look. What a stranger left behind before losing the right has [its own entry](overload-left-behind.md).
 - **Cost.** One more query of the catalog for each such statement, in the same round trip. Where strangers may create in `public`, as is the default before PostgreSQL 15,
   a function that names something there without the schema now fails. A sink is then `down`, and a copy stops until `REFRESH TABLE`; the error says what to do.
   That goes for tables too, though only functions and operators can be overloaded, as PostgreSQL has one path for all. It is a known issue:
