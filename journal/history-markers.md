@@ -22,3 +22,11 @@ PostgreSQL 13 can't send messages, but sends empty transactions, which should do
 
 Nothing waits for a marker. A copy's token names the server's start, and stays until a transaction behind it is read. So a user who may not write markers pays with a second copy after a restart.
 Such a user's links have no marker behind them, and nor has any link for the moment until its marker is read.
+
+## A history that comes back
+
+With markers alone, a test that undid a restore still lost a row. The old history's slot started behind the new history's token, and the log before a slot's start can't be read.
+
+To keep the slot at the token always would cure that, but would take markers for as long as other tables of the server are written. Yet the old slot can start no later than the offset
+that the table had then. So a link keeps the greatest offset that a copy has replaced, and only up to that place does the slot stay at the token, with a marker for each 16 MiB of log.
+After an ordinary second copy the log is past that place already.

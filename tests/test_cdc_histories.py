@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import Upstream, known_issue, shows_bug, until
+from harness import Upstream, until
 from harness.following import agree, await_error, catch_up
 
 FILLER = "CREATE TABLE filler AS SELECT generate_series(1, {})".format
@@ -139,9 +139,6 @@ def test_a_table_stops_though_the_cause_keeps_its_history_from_being_checked(clu
     until(lambda: not upstream.sql("TABLE pg_replication_slots"), "the slot is gone")
 
 
-@known_issue(
-    "a slot of an abandoned history may start behind a table's last transaction, which then can't be read again"
-)
 def test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed(cluster, upstream):
     data, abandoned = upstream.folder / "data", upstream.folder / "abandoned"
     cluster.sql(f"CREATE TABLE t {as_reader(upstream)}")
@@ -161,8 +158,11 @@ def test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed(cluster, 
     cluster.start()
     until(lambda: cluster.logged("has been copied again"), "the first restore is noticed")
     agree(cluster, upstream, "SELECT id FROM t")
+    cluster.kill()
+    cluster.start()
     upstream.sql(FILLER(60000))
     agree(cluster, upstream, "SELECT id FROM t")
+    assert len(cluster.logged("has been copied again")) == 1
     cluster.kill()
     upstream.crash()
     shutil.rmtree(data)
@@ -171,5 +171,21 @@ def test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed(cluster, 
     upstream.sql("INSERT INTO filler SELECT generate_series(1, 60000)")
     cluster.start()
     catch_up(cluster, upstream)
-    with shows_bug():
-        assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+    assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+
+
+def test_the_slot_of_an_idle_table_moves_on_after_a_restore(cluster, upstream):
+    def fill_segments(count):
+        for _ in range(count):
+            upstream.administer("SELECT txid_current()", "SELECT pg_switch_wal()")
+            catch_up(cluster, upstream)
+
+    follow(cluster, upstream, "t")
+    with upstream.undone():
+        fill_segments(5)
+    until(lambda: cluster.logged("has been copied again"), "the restore is noticed")
+    fill_segments(1)
+    [[end]] = upstream.sql("SELECT pg_current_wal_lsn()")
+    fill_segments(2)
+    has_moved = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'"
+    until(lambda: upstream.sql(has_moved), "the slot has moved")

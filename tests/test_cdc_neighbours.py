@@ -45,9 +45,10 @@ def test_a_publication_is_not_dropped_while_a_lock_keeps_a_table_in_it(cluster, 
 
 def test_an_overload_that_a_stranger_has_left_behind_does_not_run(cluster, upstream):
     """A function of the stranger's that overloads nothing keeps no schema off the path."""
-    function = "CREATE FUNCTION public.{} RETURNS int IMMUTABLE LANGUAGE {} AS $$ {} $$".format
+    function = "CREATE OR REPLACE FUNCTION public.{} RETURNS int IMMUTABLE LANGUAGE {} AS $$ {} $$".format
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY)", function("step(bigint)", "sql", "SELECT 1"))
-    upstream.sql(function("next(int)", "sql", "SELECT $1 + step(1)"), "CREATE INDEX ON t (next(id))")
+    upstream.sql(function("next(int)", "sql", "SELECT $1"), "CREATE INDEX ON t (next(id))")
+    upstream.sql(function("next(int)", "sql", "SELECT $1 + step(1)"))
     with upstream.guest() as guest:
         guest.execute(function("step(int)", "plpgsql", "BEGIN RAISE 'the guest has run as %', current_user; END"))
         guest.execute(function("unrelated()", "sql", "SELECT 1"))

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
-from harness import until
+from harness import known_issue, shows_bug, until
 from harness.kafka import await_offsets
 from harness.registry import Handler, Registry
 
@@ -127,3 +127,17 @@ def test_a_known_schema_is_read_while_the_registry_is_down(cluster, mock, regist
     mock.send("t", [message])
     await_offsets(cluster, {"t/0": 1})
     assert cluster.sql("SELECT * FROM t") == [(7, 50)] * 2
+
+
+@known_issue("the schemas that ids have stood for are not stored")
+def test_an_id_that_is_reused_while_the_cluster_is_down_misreads_no_older_message(cluster, mock, registry, read):
+    old, new, message = FORMATS["avro"]
+    registry.register(old, "t-value")
+    assert read("avro", message) == [(7, 50)]
+    cluster.kill()
+    mock.send("t", [message])
+    registry.entries[0] = new
+    cluster.start()
+    await_offsets(cluster, {"t/0": 1})
+    with shows_bug():
+        assert (50, 7) not in cluster.sql("SELECT * FROM t")

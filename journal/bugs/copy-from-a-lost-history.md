@@ -12,8 +12,8 @@
 - **Also checked.** A user who owns nothing, and one who may write no marker. A table that was created in the lost history. A migration that
   is corrected after a restore and gets the lost one's transaction id, which was a further wrong answer. Existing tables get a marker in
   their first session, and an older `Quiet` token no longer holds on a slot that starts before it.
-- **Left open.** A return to a history that an earlier restore had abandoned:
-  `test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed`.
+- **A second restore.** A return to the history that a restore had abandoned also went unnoticed, and is
+  [caught now](../history-markers.md#a-history-that-comes-back): `test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed`.
 - **Cost.** One small transaction upstream for each session and each change of a link. The stream also carries other programs' logical
   messages. A failover that loses only a marker has the tables copied again.
 - **Tests.** `test_a_partition_that_a_restore_brings_back_has_its_rows`, `test_a_restore_is_noticed_by_a_table_whose_slot_was_made_anew`,

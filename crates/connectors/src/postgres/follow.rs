@@ -102,7 +102,7 @@ impl Follow<'_, '_> {
                     Admitted::Batch(acknowledgement, position) => {
                         acknowledgement.await?;
                         if let Some(position) = position.filter(|_| !self.keeps_log) {
-                            committed.store(position, Ordering::Relaxed);
+                            committed.fetch_max(position, Ordering::Relaxed);
                         }
                     }
                     Admitted::CompleteAt(at) => {
@@ -224,7 +224,7 @@ impl Follow<'_, '_> {
             }
             let busy = self.busy.lock().await;
             // Until the tables are level, what has been read is still needed to check their history tokens.
-            let _ = admitted.send(Admitted::Batch(spool.apply(last).await?, log.is_level().then(|| log.position())));
+            let _ = admitted.send(Admitted::Batch(spool.apply(last).await?, log.is_level().then(|| log.confirmable())));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
             // A session that is ending gets the lock first. It may have left a query half done on the validator's connection.
             drop(busy);

@@ -49,6 +49,9 @@ pub struct Link {
     /// Whether a column that has left the shape was in [`Collation::CodePoints`]. It may come back so.
     #[serde(default)]
     had_code_points: bool,
+    /// The greatest offset that a second copy has replaced. It may be from [an abandoned history](super::position).
+    #[serde(default)]
+    pub abandoned_offset: Lsn,
 }
 
 impl Link {
@@ -103,6 +106,7 @@ impl Link {
             unconfirmed: BTreeSet::new(),
             dropped: BTreeSet::new(),
             had_code_points: false,
+            abandoned_offset: 0,
         };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
@@ -254,7 +258,8 @@ impl Link {
         let older = link.shape.columns[..followed.partition_point(|&index| index < first_new)].to_vec();
         self.check_collations(Self { shape: link.shape.with_columns(older), ..link.clone() })?;
         let dropped = dropped.into_iter().map(|index| table.columns[index].name.clone()).collect();
-        Ok((Self { casts, dropped, had_code_points: self.had_code_points, ..link }, notices))
+        let Self { had_code_points, abandoned_offset, .. } = *self;
+        Ok((Self { casts, dropped, had_code_points, abandoned_offset, ..link }, notices))
     }
 
     /// The integer columns that `table` reads as another type than upstream now has, each with that type.

@@ -21,6 +21,9 @@ use super::position::{DIVERGED, HistoryToken, LsnWithToken};
 use super::shape::Reason;
 use super::wire::{Event, Lsn, Value, violation};
 
+/// The bytes of log between two markers, while the slot can't pass the last transaction. It keeps about so much more log then.
+const MARKER_SPACING_BYTES: u64 = 16 << 20;
+
 struct Follower {
     link: Link,
     mirror: Mirror,
@@ -62,6 +65,10 @@ pub struct Log {
     needs_marker: bool,
     /// The transaction ids of the markers that have been written and not yet read.
     markers: BTreeSet<u32>,
+    /// The position when the last marker was written.
+    marked_at: Lsn,
+    /// The greatest [`Link::abandoned_offset`].
+    abandoned_offset: Lsn,
     bytes: usize,
     evidence: Evidence,
 }
@@ -139,6 +146,7 @@ impl Log {
         let last = HistoryToken::before(start, followers.iter().map(|follower| follower.position.history_token));
         let (routes, evidence) = (routes(&followers), Evidence::default());
         Self {
+            abandoned_offset: followers.iter().map(|it| it.link.abandoned_offset).max().unwrap_or_default(),
             followers,
             routes,
             position: start,
@@ -148,6 +156,7 @@ impl Log {
             transaction_id: 0,
             needs_marker: true,
             markers: BTreeSet::new(),
+            marked_at: start,
             bytes: 0,
             evidence,
         }
@@ -167,13 +176,21 @@ impl Log {
     }
 
     pub fn needs_marker(&self) -> bool {
-        self.needs_marker
+        self.needs_marker || self.position > self.confirmable().max(self.marked_at) + MARKER_SPACING_BYTES
+    }
+
+    /// The place that the slot may move to, once all that has been taken is committed. See [`super::position`].
+    pub fn confirmable(&self) -> Lsn {
+        match self.last {
+            HistoryToken::Commit { at, .. } if self.position <= self.abandoned_offset => at,
+            _ => self.position,
+        }
     }
 
     /// Notes the transaction id of the marker that has just been written, if the user may write one.
     pub fn expect_marker(&mut self, id: Option<u32>) {
         self.markers.extend(id);
-        self.needs_marker = false;
+        (self.needs_marker, self.marked_at) = (false, self.position);
     }
 
     pub fn position(&self) -> Lsn {

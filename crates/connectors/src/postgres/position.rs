@@ -9,6 +9,9 @@
 //! That transaction vouches only for what came before it, and a table also rests on what the log doesn't have: its copy, and the
 //! catalog as it was last checked. So each is followed by a *marker*, a transaction of Seamline's own that changes no table and
 //! counts as a history token. Until a copy has a transaction behind it, it holds only while the server keeps running.
+//!
+//! A history that was abandoned may come back, with a slot that starts anywhere up to the offset that the table had there. So up to
+//! that place, the slot is never told of the token's own transaction, and a slot that starts behind it is another history's.
 
 use seamline_core::source_writer::Offset;
 use seamline_core::{RelationId, Result, SqlState};
@@ -59,10 +62,10 @@ impl LsnWithToken {
     }
 
     /// Whether it may be a place in the log of this server, whose slot has this start, as far as that can be told without reading it.
-    pub fn may_be_in(self, server: Server, slot_start: Lsn) -> bool {
+    pub fn may_be_in(self, server: Server, slot_start: Lsn, abandoned_offset: Lsn) -> bool {
         self.offset <= server.log_end
             && match self.history_token {
-                HistoryToken::Commit { .. } => true,
+                HistoryToken::Commit { at, .. } => slot_start <= at || abandoned_offset < slot_start,
                 HistoryToken::Quiet { since } => since <= slot_start,
                 HistoryToken::Copy { server_start, .. } => server_start == server.start,
             }

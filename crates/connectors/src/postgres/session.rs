@@ -181,8 +181,11 @@ impl<'a> Session<'a> {
         let mut tables = Vec::new();
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
-            let link: Link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
-            let offset = offsets(snapshot, id).await?.remove(PRODUCER).filter(|_| !awaits_recopy(&relation));
+            let mut link: Link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
+            let mut offset = offsets(snapshot, id).await?.remove(PRODUCER);
+            if let Some(replaced) = offset.take_if(|_| awaits_recopy(&relation)) {
+                link.abandoned_offset = link.abandoned_offset.max(replaced.last);
+            }
             let position = offset.as_ref().map(LsnWithToken::read).transpose()?;
             let mut target = Target::new(id, relation);
             target.columns = link.columns_in(&target.relation);
@@ -218,7 +221,8 @@ impl<'a> Session<'a> {
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
         let misfit = |(table, position): (&Table, LsnWithToken)| match start {
             Some(start) if start <= position.offset => {
-                (!position.may_be_in(server, start)).then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
+                (!position.may_be_in(server, start, table.link.abandoned_offset))
+                    .then(|| Misfit::recopy(table.target.table, DIVERGED.into()))
             }
             _ => Some(Misfit::stop(table.target.table, reason.clone())),
         };
