@@ -77,6 +77,7 @@ impl Decoder {
                 &target,
                 settings.format,
                 &settings.serialization,
+                &settings.topic,
                 history,
                 target.relation.merges_partitions(),
             )?,

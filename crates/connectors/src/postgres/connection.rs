@@ -31,7 +31,8 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
-const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
 /// The server answers, but not with the TLS or the kind of login that the options ask for.
 pub const MISMATCH: SqlState = SqlState::new("08004");
 
