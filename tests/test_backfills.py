@@ -191,7 +191,7 @@ def test_cancelling_create_drops_the_half_built_view(cluster, oracle):
 
 
 @pytest.mark.parametrize("dependent", ["VIEW w AS SELECT * FROM v", "MATERIALIZED VIEW w AS SELECT * FROM v", "INDEX w ON v (n)"])
-def test_a_cancelled_create_that_takes_others_relations_along_doesnt_say_that_nothing_happened(cluster, dependent):
+def test_a_cancelled_create_leaves_what_others_have_created_on_it(cluster, dependent):
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
     with cluster.connect() as connection:
         connection.execute("SET backfill_rate_limit = 0")
@@ -199,9 +199,12 @@ def test_a_cancelled_create_that_takes_others_relations_along_doesnt_say_that_no
         until(lambda: cluster.view("v"), "it is defined")
         cluster.sql("SET background_ddl = on", f"CREATE {dependent}", worker=1)
         connection.cancel_safe()
-        with refused("40003", "all that had been created on it"):
+        with refused("40003", "has been created on it"):
             creation.result(PATIENCE_S)
-    assert cluster.sql("SELECT 1 FROM pg_class WHERE relname IN ('v', 'w')") == []
+    assert cluster.value("SELECT count(*) FROM pg_class WHERE relname IN ('v', 'w')") == 2
+    assert cluster.view("v").state == "failed"
+    cluster.sql("ALTER MATERIALIZED VIEW v SET backfill_rate_limit = DEFAULT", "REFRESH MATERIALIZED VIEW v")
+    assert cluster.sql("SELECT * FROM v") == [(1,)]
 
 
 def test_losing_the_connection_leaves_the_view_to_finish(cluster, oracle):

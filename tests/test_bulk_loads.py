@@ -20,8 +20,8 @@ import pytest
 from harness import in_background, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.cluster import seamline
+from harness.loads import STAGING
 
-STAGING = r"SELECT tablename FROM pg_tables WHERE tablename LIKE '%\_\_%'"
 TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(id) FROM t"
 
 
@@ -311,8 +311,8 @@ def test_a_load_appears_whole_or_never_while_nodes_are_killed(launch, folder, vi
     cluster.sql(f"CREATE TABLE t (id int {key}, note text)", "INSERT INTO t VALUES (-1)", TOTALS)
     before, after = [(1, -1)], [(count + 1, sum(range(-1, count)))]
     copying = in_background(run, cluster, f"COPY t FROM '{folder}/a.parquet'")
-    [(staging,)] = until(lambda: cluster.sql(STAGING), "the load has begun")
-    until(lambda: cluster.sql(f"SELECT 1 FROM {staging} LIMIT 1", worker=2), "some rows are staged")
+    until(lambda: cluster.sql(STAGING), "the load has begun")
+    until(lambda: cluster.sql(f"{STAGING} AND rows_bytes > 0", worker=2), "some rows are staged")
     node = cluster.node(victim)
     cluster.stop(node, signal.SIGKILL)
     cluster.revive(node)

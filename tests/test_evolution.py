@@ -138,7 +138,7 @@ def test_create_table_as_takes_more_rows_than_a_write_may_and_is_all_or_nothing(
         oracle.run("CREATE TABLE bare AS SELECT * FROM t WITH NO DATA", "SELECT * FROM bare")
         for statement in ["CREATE TABLE t AS SELECT 1", "CREATE TABLE u AS SELECT pad, 1 / (i - 99999) FROM wide"]:
             oracle.same(statement)
-    tables = lambda: patiently(cluster.value, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'")  # noqa: E731
+    tables = lambda: patiently(cluster.value, "SELECT count(*) FROM seamline.storage WHERE kind = 'table'")  # noqa: E731
     until(lambda: tables() == 3, "the load that failed has left nothing")
     loading = in_background(cluster.sql, "CREATE TABLE u AS SELECT pad FROM wide, generate_series(1, 1000)")
     until(lambda: tables() == 4, "the load has begun")

@@ -13,6 +13,7 @@ import pytest
 from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, seamline, until
 from harness.bucket import Bucket, Relay
 from harness.cluster import BINARY
+from harness.loads import STAGING
 from shop import CUSTOMERS, PLANS, WITNESSES, orders
 
 #: Longer than it takes a node to give up on another.
@@ -155,7 +156,7 @@ def test_a_load_leaves_nothing_if_its_worker_dies_and_had_no_partitions(launch):
     cluster = launch(workers=1)
     scanner = cluster.start_newcomer("scanner", backfill_only=True)
     until(lambda: patiently(cluster.sql, "SELECT * FROM seamline.nodes WHERE name = 'scanner'"), "the scanner has joined")
-    tables = lambda: patiently(cluster.sql, "SELECT * FROM pg_tables WHERE tablename LIKE 'big%'")  # noqa: E731
+    tables = lambda: patiently(cluster.sql, STAGING)  # noqa: E731
 
     def connect():
         with contextlib.suppress(psycopg.OperationalError):

@@ -13,9 +13,9 @@ import pyarrow as pa
 import pytest
 
 from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, refused, until
+from harness.loads import STAGING
 
 LARGE_LOAD = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 15000);" * 4
-STAGING = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
 
 
 def rows(cluster, table="t"):

@@ -257,13 +257,28 @@ def test_control_a_string_that_fails_after_a_new_table_has_deleted_nothing(launc
 
 def test_a_string_waits_for_its_index_after_the_commit(cluster):
     cluster.sql(
-        (
-            "CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 100); "
-            "CREATE INDEX i ON t (n); DELETE FROM t WHERE n = 1"
-        )
+        "CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 100); "
+        "CREATE INDEX i ON t (n); DELETE FROM t WHERE n = 1"
     )
     assert cluster.value("SELECT indisready FROM pg_index")
 
 
 def test_keys_that_were_given_to_an_earlier_counter_are_not_skipped(cluster):
     assert first_number_of_a_new_table(cluster, "INSERT INTO x VALUES (1, 1), (2, 2)") == 1
+
+
+def reload(launch, emptying, rows=25000):
+    cluster = launch(memory="256MiB")
+    insert = "INSERT INTO model SELECT g, repeat('x', 1000) FROM generate_series(1, {}) g"
+    cluster.sql("CREATE TABLE model (k int, notes text)", insert.format(10000))
+    with cluster.connect() as block:
+        told = [outcome(block, statement) for statement in ["BEGIN", emptying, insert.format(rows), "COMMIT"]]
+    assert cluster.value("SELECT count(*) FROM model") == rows, told[2]
+
+
+def test_a_block_deletes_rows_and_inserts_any_number(launch):
+    reload(launch, "DELETE FROM model")
+
+
+def test_control_a_block_truncates_and_inserts_as_many(launch):
+    reload(launch, "TRUNCATE model")

@@ -13,6 +13,7 @@ import sqlalchemy
 from sqlalchemy import orm
 
 from harness import PATIENCE_S, Upstream, in_background, outcome, patiently, refused, until
+from harness.loads import STAGING
 
 TABLES = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE log (id int);
     INSERT INTO t VALUES (1, 0), (2, 0); INSERT INTO log VALUES (0)"""
@@ -299,8 +300,7 @@ def test_definitions_and_updates_stay_together_while_nodes_fail(launch):
     for task in [reader, *writers]:
         task.result()
     assert {outcomes[number] for number in seen} <= {None, "40003"}
-    staging = "SELECT * FROM pg_tables WHERE tablename LIKE 'transaction%'"
-    until(lambda: not patiently(cluster.sql, staging), "the staging tables are gone")
+    until(lambda: not patiently(cluster.sql, STAGING), "the staging tables are gone")
 
 
 def test_a_statement_before_a_flush_is_not_held_to_a_transactions_size(launch):

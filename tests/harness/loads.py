@@ -14,6 +14,9 @@ USUAL = {"barrier_interval": "250ms", "partitions": 1024, "memory": "2GiB"}
 #: For `n` = 1,000,000 this takes a quarter of an hour.
 QUADRATIC = "regexp_count(repeat('a', n), 'a*b|a')"
 
+#: The names of the staging tables, which only this view shows.
+STAGING = r"SELECT name FROM seamline.storage WHERE kind = 'table' AND name LIKE '%\_\_%'"
+
 
 def hashed(times, text):
     """An expression that costs about 0.3 µs, `times` over."""

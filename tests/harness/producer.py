@@ -18,10 +18,11 @@ class Delete(tuple):
 class Stream:
     """One call of `DoPut`. One thread may send while another reads acknowledgements."""
 
-    def __init__(self, cluster, table, schema, producer="p", worker=0, client=None):
+    def __init__(self, cluster, table, schema, producer="p", worker=0, client=None, token=None):
         self.schema = schema
         self.client = client or flight.connect(cluster.workers[worker % len(cluster.workers)].flight)
-        self.writer, self.reader = self.client.do_put(flight.FlightDescriptor.for_path(table, producer), schema)
+        path = [table, producer, token] if token else [table, producer]
+        self.writer, self.reader = self.client.do_put(flight.FlightDescriptor.for_path(*path), schema)
         cluster.clients.callback(self.close)
 
     def close(self):

@@ -131,7 +131,8 @@ pub enum Command {
         /// Whether the views that read them go too.
         cascade: bool,
     },
-    /// Removes a staging table or a relation that is not yet ready, with the views queued behind it. Any other is skipped.
+    /// Removes a staging table or a relation that is not yet ready. Any other is skipped. If others have been created on it, it
+    /// stays, a view as failed, and the outcome has only a notice that says why.
     Cancel(RelationId),
     /// Builds a failed view again, with the failed views that it reads. Any other is skipped.
     Refresh(RelationId),

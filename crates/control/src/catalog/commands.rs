@@ -16,7 +16,7 @@ use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use super::decision::{Decision, OBJECT_IN_USE, check_settled, remove, skipped};
 use super::{access, alter, roles, schemas, shadows, size, validate};
 
-/// Removes a view that no client can have read yet, with all that are built on it.
+/// Removes a view that no client can have read yet. If others have been created on it, it stays, and fails unless it is ready.
 pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
     // Views may have begun to read an index that is ready, so it only loses its name, as when it is dropped.
     if catalog.get(id).is_some_and(|it| it.is_ready() && it.index().is_some()) {
@@ -25,7 +25,18 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
             Outcome { relations: vec![id], ..Outcome::default() },
         ));
     }
-    remove(catalog, catalog.get(id).map(|_| id).into_iter().collect(), true, Vec::new())
+    let Some(relation) = catalog.get(id) else { return Ok(Decision::default()) };
+    let (definitions, outcome) = remove(catalog, BTreeSet::from([id]), true, Vec::new())?;
+    let is_own = |other| other == id || relation.source.is_some() && other == relation.rejects_id(id);
+    let mut others = outcome.relations.iter().filter(|&&other| !is_own(other)).filter_map(|&other| catalog.get(other));
+    let Some(other) = others.find(|other| other.is_named()) else { return Ok((definitions, outcome)) };
+    let is_building = relation.view().is_some() && !relation.is_ready() && relation.failure().is_none();
+    let failed = ViewState::Failed(SqlState::REFUSED.error("its creation was cancelled"));
+    let notices = vec![format!("{} {} has been created on it", other.noun(), other.name)];
+    Ok((
+        Vec::from_iter(is_building.then_some(Definition::SetState(id, failed))),
+        Outcome { notices, ..Outcome::default() },
+    ))
 }
 
 /// The definitions that carry `command` out, and what to tell the client once they are committed. They leave the catalog sound,

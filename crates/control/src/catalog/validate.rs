@@ -46,7 +46,7 @@ pub(crate) fn check_integrity(catalog: &Catalog) -> Result<()> {
     for (id, relation) in catalog.in_dependency_order() {
         if !relation.needs().all(|needed| earlier.contains(&needed)) {
             return flawed(relation, "depend on itself");
-        } else if relation.is_named() && !names.insert(&relation.name) {
+        } else if relation.is_named() && !relation.is_staging_table() && !names.insert(&relation.name) {
             return flawed(relation, "be the name of two relations");
         }
         earlier.insert(id);

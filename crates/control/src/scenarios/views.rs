@@ -58,9 +58,12 @@ fn commands_are_checked_against_the_catalog() {
 }
 
 #[test]
-fn cancelling_takes_the_queued_views_too_but_spares_a_view_that_is_ready() {
+fn cancelling_fails_a_view_that_has_readers_and_spares_a_view_that_is_ready() {
     let mut story = backfilling(true);
-    story.create("w", Some(3)).skip().command(Command::Cancel(RelationId(3))).expect("9! -w -v; committed 9; ok");
+    story.create("w", Some(3)).skip().command(Command::Cancel(RelationId(3))).skip();
+    assert!([3, 4].iter().all(|&id| story.committed.get(RelationId(id)).unwrap().failure().is_some()));
+    story.command(Command::Cancel(RelationId(4))).expect("10! -w; committed 10; ok");
+    story.command(Command::Cancel(RelationId(3))).expect("11! -v; committed 11; ok");
     story.finish_stages("a", 2).finish_stages("b", 2).create("x", Some(2));
     story.command(Command::Cancel(RelationId(5))).expect_views("x ready 10/10 -");
 }

@@ -238,7 +238,7 @@ impl Catalog {
 
     /// The relation with this name.
     pub fn find(&self, name: &str) -> Option<(RelationId, &Arc<Relation>)> {
-        self.iter().find(|(_, relation)| relation.name == name)
+        self.iter().find(|(_, relation)| relation.name == name && !relation.is_staging_table())
     }
 
     /// What to call a relation, even if it has no name.

@@ -234,6 +234,11 @@ impl Relation {
         self.merges_partitions().then(|| Self::new(String::new(), columns.map(Column::plain).into(), kind))
     }
 
+    /// Whether it has rows that their transaction is yet to commit. Its name is only for operators, and finds nothing.
+    pub fn is_staging_table(&self) -> bool {
+        self.is_staging && matches!(self.kind, Kind::Table { .. })
+    }
+
     /// Whether it is another table's [stamps](Self::stamps).
     pub fn is_stamps(&self) -> bool {
         !self.is_named() && matches!(self.kind, Kind::Table { .. })

@@ -62,9 +62,20 @@ pub trait Cluster: Send + Sync {
     /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>>;
 
+    /// The same with a token from [`Self::next_offset`]. It is `FENCED` if a later one has been given out, whenever it arrives.
+    async fn produce_with_token(
+        &self,
+        _table: RelationId,
+        _producer: &str,
+        _age: Duration,
+        _token: u64,
+    ) -> Result<Box<dyn Producer>> {
+        Err(crate::SqlState::NOT_SUPPORTED.error("this cluster gives out no tokens"))
+    }
+
     /// Fences a producer's streams, waits until all that they have had admitted is committed or lost, and returns the
-    /// offset for its next batch.
-    async fn next_offset(&self, _table: RelationId, _producer: &str, _age: Duration) -> Result<u64> {
+    /// offset for its next batch, and a new fencing token.
+    async fn next_offset(&self, _table: RelationId, _producer: &str, _age: Duration) -> Result<(u64, u64)> {
         Err(crate::SqlState::NOT_SUPPORTED.error("this cluster keeps no offsets"))
     }
 

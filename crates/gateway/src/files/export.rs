@@ -33,7 +33,7 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(fields: &[Field], epoch: Epoch) -> Result<Self> {
+    pub fn new(fields: &[Field], epoch: Option<Epoch>) -> Result<Self> {
         let column = |Field { name, ty }: &Field| {
             let nothing = exported(&new_empty_array(&ty.data_type()), *ty)?;
             Ok(datatypes::Field::new(name, nothing.data_type().clone(), true))
@@ -44,7 +44,7 @@ impl Encoder {
             // An index of the pages would stay in memory until the end.
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true)
-            .set_key_value_metadata(Some(vec![KeyValue::new(EPOCH_KEY.into(), epoch.to_string())]));
+            .set_key_value_metadata(epoch.map(|epoch| vec![KeyValue::new(EPOCH_KEY.into(), epoch.to_string())]));
         let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
         Ok(Self { writer, schema, types: fields.iter().map(|field| field.ty).collect() })
     }

@@ -18,6 +18,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+use super::no_overwrite::NoOverwrite;
 use super::pattern::Pattern;
 use crate::guard::compute;
 
@@ -72,7 +73,8 @@ impl External {
                 return Ok(Root { url, place: Place::Folder(resolved_url.into()) });
             }
             let retries = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-            let s3 = AmazonS3Builder::from_env().with_url(&url).with_allow_http(true).with_retry(retries).build();
+            let s3 = AmazonS3Builder::from_env().with_url(&url).with_allow_http(true).with_retry(retries);
+            let s3 = s3.with_http_connector(NoOverwrite).build();
             Ok(Root { url, place: Place::Bucket(Arc::new(s3.map_err(|error| invalid(format!("{given}: {error}")))?)) })
         };
         urls.iter().map(root).collect::<Result<_>>().map(Self)

@@ -7,6 +7,7 @@ mod convert;
 mod export;
 mod external;
 mod new_file;
+mod no_overwrite;
 mod pages;
 mod parquet;
 mod pattern;

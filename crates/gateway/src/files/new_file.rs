@@ -2,13 +2,16 @@
 //!
 //! > It appears whole or not at all, and is refused if a file has its name already.
 
+use std::borrow::Cow;
 use std::fs::{self, Permissions};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::{MultipartUpload, ObjectStoreExt};
+use object_store::{Attribute, Attributes, GetOptions, MultipartUpload, ObjectStore};
 use seamline_core::{Error, Result, SqlState};
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
@@ -20,6 +23,9 @@ const DUPLICATE_FILE: SqlState = SqlState::new("58P02");
 /// The name of the file, if a path names only its folder.
 const NAME: &str = "data.parquet";
 
+/// The attribute by which an export tells its own object from another's, when the answer to its upload is lost.
+const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("seamline-export"));
+
 /// Dropping it discards it.
 pub struct NewFile {
     url: String,
@@ -29,7 +35,8 @@ pub struct NewFile {
 enum Draft {
     /// A hidden file, and the path that it is to get.
     Local(NamedTempFile, PathBuf),
-    Object(Upload),
+    /// With its bucket, and the value of its [`MARK`].
+    Object(Upload, Arc<dyn ObjectStore>, String),
 }
 
 /// One that is under way, unless it has been completed.
@@ -54,8 +61,11 @@ impl NewFile {
         let draft = match place {
             Place::Folder(root) => compute(move || local_draft(&root, &folder, &name)).await?,
             Place::Bucket(bucket) => {
-                let upload = async { bucket.put_multipart(&key(&url)?).await };
-                Draft::Object(Upload(Some(upload.await.map_err(|error| failed(&url, error))?)))
+                let mark = format!("{:016x}", RandomState::new().hash_one(&url));
+                let options = Attributes::from_iter([(MARK, mark.clone())]).into();
+                let upload = async { bucket.put_multipart_opts(&key(&url)?, options).await };
+                let upload = upload.await.map_err(|error| failed(&url, error))?;
+                Draft::Object(Upload(Some(upload)), bucket, mark)
             }
         };
         Ok(Self { url, draft })
@@ -67,7 +77,7 @@ impl NewFile {
                 let (file, url) = (file.as_file().try_clone(), self.url.clone());
                 compute(move || file.and_then(|mut file| file.write_all(&part)).map_err(|it| failed(&url, it))).await
             }
-            Draft::Object(upload) => upload.parts().put_part(part.into()).await.map_err(|it| failed(&self.url, it)),
+            Draft::Object(upload, ..) => upload.parts().put_part(part.into()).await.map_err(|it| failed(&self.url, it)),
         }
     }
 
@@ -76,18 +86,29 @@ impl NewFile {
         match draft {
             Draft::Local(file, path) => {
                 let publish = move || {
-                    file.as_file().sync_all()?;
-                    file.persist_noclobber(&path)?;
-                    fs::File::open(path.parent().expect("its folder"))?.sync_all()
+                    file.as_file().sync_all().map_err(|error| failed(&url, error))?;
+                    file.persist_noclobber(&path).map_err(|it| match it.error.kind() {
+                        ErrorKind::AlreadyExists => exists(&url),
+                        _ => failed(&url, it.error),
+                    })?;
+                    let folder = fs::File::open(path.parent().expect("its folder"));
+                    folder.and_then(|folder| folder.sync_all()).map_err(|error| unconfirmed(&url, error))
                 };
-                let explain = move |it: std::io::Error| match it.kind() {
-                    ErrorKind::AlreadyExists => exists(&url),
-                    _ => failed(&url, it),
-                };
-                compute(move || publish().map_err(explain)).await
+                compute(publish).await
             }
-            Draft::Object(mut upload) => {
-                upload.parts().complete().await.map_err(|error| failed(&url, error))?;
+            Draft::Object(mut upload, bucket, mark) => {
+                let look =
+                    async || bucket.get_opts(&key(&url)?, GetOptions { head: true, ..GetOptions::default() }).await;
+                // For stores that ignore the condition on the completion.
+                if look().await.is_ok() {
+                    return Err(exists(&url));
+                }
+                if let Err(error) = upload.parts().complete().await {
+                    let found = look().await.map_err(|_| unconfirmed(&url, error))?;
+                    if found.attributes.get(&MARK).is_none_or(|found| **found != mark) {
+                        return Err(exists(&url));
+                    }
+                }
                 drop(upload.0.take());
                 Ok(())
             }
@@ -123,6 +144,10 @@ fn local_draft(root: &Path, folder: &str, name: &str) -> Result<Draft> {
 
 fn exists(url: &str) -> Error {
     DUPLICATE_FILE.error(format!("\"{url}\" exists; COPY writes only a new file, or into an empty folder"))
+}
+
+fn unconfirmed(url: &str, error: impl std::fmt::Display) -> Error {
+    SqlState::OUTCOME_UNKNOWN.error(format!("\"{url}\" may or may not have been written: {error}"))
 }
 
 fn failed(url: &str, error: impl std::fmt::Display) -> Error {

@@ -139,8 +139,14 @@ async fn unless_left_out<T>(cluster: &dyn Cluster, step: impl Future<Output = Re
 /// A decoder for the table in the `path` `[table, producer]`, if `login` may write to it; and the producer's name.
 async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Result<(Decoder, String)> {
     let (table, producer) = match path {
-        [table, producer] if (1..=MAX_PRODUCER_NAME_BYTES).contains(&producer.len()) => (table, producer),
-        _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
+        [table, producer] | [table, producer, _] if (1..=MAX_PRODUCER_NAME_BYTES).contains(&producer.len()) => {
+            (table, producer)
+        }
+        _ => {
+            return Err(invalid(
+                "the descriptor must be the path [table, producer] or [table, producer, token], with a name of 1 to 1024 bytes",
+            ));
+        }
     };
     let catalog = unless_left_out(cluster, cluster.snapshot()).await?.catalog().clone();
     login.principal(&catalog)?;
@@ -171,8 +177,8 @@ async fn next_offset(cluster: &dyn Cluster, login: &Login, arrived: Instant, bod
     let Question { table, producer } = serde_json::from_slice(body)
         .map_err(|_| invalid(format!(r#"the body of {NEXT_OFFSET} must be {{"table": ..., "producer": ...}}"#)))?;
     let (decoder, producer) = resolve(cluster, login, &[table, producer]).await?;
-    let offset = cluster.next_offset(decoder.target.table, &producer, arrived.elapsed()).await?;
-    Ok(format!(r#"{{"offset": {offset}}}"#))
+    let (offset, token) = cluster.next_offset(decoder.target.table, &producer, arrived.elapsed()).await?;
+    Ok(format!(r#"{{"offset": {offset}, "token": "{token}"}}"#))
 }
 
 /// Hands each batch to the cluster and queues its acknowledgement, until the producer has no more.
@@ -185,15 +191,21 @@ async fn receive(
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
     let first = messages.next().await?.unwrap_or_default();
-    let (mut decoder, name) =
-        resolve(cluster, login, first.flight_descriptor.as_ref().map_or(&[], |it| &it.path)).await?;
+    let path = first.flight_descriptor.as_ref().map_or(&[][..], |it| &it.path);
+    let (mut decoder, name) = resolve(cluster, login, path).await?;
+    let token = path.get(2).map(|token| token.parse()).transpose();
+    let token =
+        token.map_err(|_| invalid(format!("only a token from {NEXT_OFFSET} may follow the path [table, producer]")))?;
     let [to_insert, to_delete] = [false, true].map(|deletes| rights(login, &decoder, deletes));
     required.get_or_init(|| to_insert.clone());
     let rights_for = |put: &Put| if put.deletes.contains(&true) { &to_delete } else { &to_insert };
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batches = VecDeque::from_iter(decoder.decode(cluster, first, &mut messages).await?);
-    let mut producer =
-        unless_left_out(cluster, cluster.produce(decoder.target.table, &name, arrived.elapsed())).await?;
+    let opening = match token {
+        Some(token) => cluster.produce_with_token(decoder.target.table, &name, arrived.elapsed(), token),
+        None => cluster.produce(decoder.target.table, &name, arrived.elapsed()),
+    };
+    let mut producer = unless_left_out(cluster, opening).await?;
     loop {
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {

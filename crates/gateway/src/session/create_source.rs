@@ -14,11 +14,11 @@ use seamline_core::binding::Binding;
 use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
-use seamline_core::source::{Secret, rejects_of};
+use seamline_core::source::Secret;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
-use super::create_view::{CANCEL_TIMEOUT, undone};
+use super::create_view::{CANCEL_TIMEOUT, stays, undone};
 use super::held::Change;
 use super::recovery::persist;
 use super::transaction::{beside_commit, unless_refused};
@@ -100,11 +100,12 @@ impl Session {
             return Err(SqlState::OUTCOME_UNKNOWN.error(message)).inspect_err(|error| self.uncount(error));
         };
         let (outcome, snapshot) = cancelled?;
-        if snapshot.catalog().get(table).is_some() {
-            return Ok(());
-        }
-        outcome.notices.into_iter().for_each(|notice| self.notice(notice));
-        let error = undone(cause, &format!("table \"{name}\""), &[table, rejects_of(table)], &outcome.relations, None);
+        let name = format!("table \"{name}\"");
+        let error = match (snapshot.catalog().get(table), outcome.notices.first()) {
+            (Some(table), Some(reason)) if !table.is_ready() => stays(&cause, &name, reason),
+            (Some(_), _) => return Ok(()),
+            (None, _) => undone(cause, &name, &outcome.relations, None),
+        };
         self.uncount(&error);
         Err(error)
     }

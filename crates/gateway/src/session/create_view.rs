@@ -155,14 +155,15 @@ impl Session {
     }
 
     /// Drops the view and fails with `cause`; or succeeds, if the view became ready first. The view stays if the client may
-    /// not drop it, as when an admin has put a sink on it.
+    /// not drop it, or if something has been created on it.
     async fn cancel_view(&self, view: RelationId, name: &str, cause: Error, has_displaced: bool) -> Result<()> {
         let command = self.with_rights(Command::Cancel(view));
-        let mut was_readable = false;
+        let (mut was_readable, mut is_in_doubt) = (false, false);
         let cancel = async {
             // No commit after the drop says whether it was. An interrupt's drop doesn't wait for a worker that can't tell.
             let look = || self.cluster.snapshot();
             let before = if cause.state == SqlState::REFUSED { persist(look).await } else { look().await };
+            is_in_doubt = before.is_err();
             was_readable = before.is_ok_and(|it| it.has_had_readable(view));
             loop {
                 let outcome = persist(|| self.cluster.command(command.clone())).await?;
@@ -173,6 +174,8 @@ impl Session {
                     // An index that views share outlives its name, but is then gone for the client.
                     let is_nameless = snapshot.catalog().get(view).is_some_and(|it| !it.is_named());
                     return Result::<_>::Ok((outcome, state.filter(|_| !is_nameless)));
+                } else if let [reason] = &outcome.notices[..] {
+                    return Err(SqlState::HAS_DEPENDENTS.error(reason));
                 }
             }
         };
@@ -180,34 +183,28 @@ impl Session {
             let message = format!("{}, but the drop of {name} is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };
-        let stays = |error: Error| {
-            SqlState::OUTCOME_UNKNOWN.error(format!("{}, but {name} stays: {}", cause.message, error.message))
-        };
-        let (outcome, None) = committed.map_err(stays)? else { return Ok(()) };
+        let (outcome, None) = committed.map_err(|error| stays(&cause, name, &error.message))? else { return Ok(()) };
         outcome.notices.into_iter().for_each(|notice| self.notice(notice));
         let effect = match (has_displaced, was_readable) {
             (true, _) => Some("is as it was, but its earlier, unfinished replacement has been dropped"),
             (_, true) => Some("is dropped, but had been readable"),
-            _ => None,
+            _ => is_in_doubt.then_some("is dropped, but may have been readable"),
         };
-        Err(undone(cause, name, &[view], &outcome.relations, effect))
+        Err(undone(cause, name, &outcome.relations, effect))
     }
 }
 
-/// The error of a `CREATE` whose `own` relations are gone, after its `Cancel` has `dropped` these. It is `cause` only if the statement has
-/// left no trace: it had no other `effect`, and itself dropped just its own. A wait doesn't see every commit, so what another
+/// The error of a `CREATE` that has failed with `cause`, and whose relation can't be dropped.
+pub(super) fn stays(cause: &Error, name: &str, reason: &str) -> Error {
+    SqlState::OUTCOME_UNKNOWN.error(format!("{}, but {name} stays: {reason}", cause.message))
+}
+
+/// The error of a `CREATE` whose relations are gone, after its `Cancel` has `dropped` these. It is `cause` only if the statement has
+/// left no trace: it had no other `effect`, and itself dropped them. A wait doesn't see every commit, so what another
 /// statement has dropped may have been readable first.
-pub(super) fn undone(
-    cause: Error,
-    name: &str,
-    own: &[RelationId],
-    dropped: &[RelationId],
-    effect: Option<&str>,
-) -> Error {
+pub(super) fn undone(cause: Error, name: &str, dropped: &[RelationId], effect: Option<&str>) -> Error {
     let trace = if dropped.is_empty() {
         "is gone, but may have been read or built on first"
-    } else if dropped.iter().any(|id| !own.contains(id)) {
-        "is dropped, and so is all that had been created on it meanwhile"
     } else if let Some(effect) = effect {
         effect
     } else {

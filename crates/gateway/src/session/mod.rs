@@ -331,9 +331,12 @@ impl Session {
                 return Ok(Response::CopyOut(self.read(*rows, snapshot, interrupt).await?, style));
             }
             Statement::Export(rows, path) => {
-                let (epoch, rows) = (snapshot.epoch(), self.read(*rows, snapshot, interrupt).await?);
-                let exporting = out_of_line(|| export::export(rows, epoch, &self.files.external, &path));
-                return Ok(Response::Done(counted(tag, interrupt.guard(exporting).await?)));
+                let is_committed = !rows.relations().into_iter().any(|id| self.transaction().held.has_changed(id));
+                let (epoch, rows) =
+                    (is_committed.then(|| snapshot.epoch()), self.read(*rows, snapshot, interrupt).await?);
+                self.transaction().exports += 1;
+                let exporting = out_of_line(|| export::export(rows, epoch, &self.files.external, &path, interrupt));
+                return Ok(Response::Done(counted(tag, exporting.await?)));
             }
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_core::catalog::Definition;
 use seamline_core::catalog::name::{TEMPORARY, is_temporary, split};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::{Catalog, Result, SqlState};
@@ -58,6 +59,20 @@ impl TemporarySchema {
         }
         self.has_existed = exists;
         Ok(())
+    }
+
+    /// The `catalog` without other sessions' temporary tables, if it has any.
+    pub fn without_others(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
+        let mut listed = None;
+        for (id, relation) in catalog.iter() {
+            if let (schema, _) = split(&relation.name)
+                && is_temporary(schema)
+                && schema != self.name
+            {
+                listed.get_or_insert_with(|| catalog.clone()).apply(&Definition::Drop(id));
+            }
+        }
+        listed.map(Arc::new)
     }
 
     /// Drops it, as `DISCARD ALL` does.

@@ -40,6 +40,8 @@ pub struct Transaction {
     pub has_statements: bool,
     /// The statements that took effect, or may have.
     pub applied: usize,
+    /// The files that it has written, which another attempt would find in its way.
+    pub exports: usize,
     /// How often it has been run again after a conflict.
     pub restarts: u32,
     attempt_began: Instant,
@@ -70,6 +72,7 @@ pub struct Savepoint {
 pub struct Restart {
     pub block: Block,
     is_pinned: bool,
+    exports: usize,
     applied: usize,
     read_only: bool,
     settings: Arc<Settings>,
@@ -86,6 +89,7 @@ impl Transaction {
             isolation: settings.default_isolation(),
             has_statements: false,
             applied: 0,
+            exports: 0,
             restarts: 0,
             attempt_began: Instant::now(),
             has_lost_vote: false,
@@ -191,15 +195,16 @@ impl Transaction {
         self.held.is_empty().then_some(Restart {
             block: self.block,
             is_pinned: self.pin.is_some(),
+            exports: self.exports,
             applied: self.applied,
             read_only: self.read_only,
             settings,
         })
     }
 
-    /// Goes back to `start`, and returns the settings as they were then; unless it has committed something since.
+    /// Goes back to `start`, and returns the settings as they were then; unless it has committed or exported something since.
     pub fn restart(&mut self, start: &Restart) -> Option<Arc<Settings>> {
-        (self.applied == start.applied).then(|| {
+        (self.applied == start.applied && self.exports == start.exports).then(|| {
             (self.block, self.read_only, self.held) = (start.block, start.read_only, Held::default());
             self.pin.take_if(|_| !start.is_pinned);
             (self.restarts, self.attempt_began, self.has_lost_vote) = (self.restarts + 1, Instant::now(), false);

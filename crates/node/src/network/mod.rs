@@ -66,7 +66,7 @@ pub(crate) enum Purpose {
     /// To exchange frames with this member.
     Exchange(Generation, WorkerIndex, Lane),
     /// To send a producer's batches to its home, in a stream of this age.
-    Produce(Generation, RelationId, String, Duration),
+    Produce(Generation, RelationId, String, Duration, Token),
     /// To make calls, one at a time.
     Call,
     /// To learn a worker's other addresses.
@@ -75,6 +75,17 @@ pub(crate) enum Purpose {
     Check(Option<PeerAddress>),
     /// To learn whether a worker hears a leader.
     HasLeader,
+}
+
+/// The fencing token with which a producer's stream is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Token {
+    /// It has none, and only its arrival orders it.
+    None,
+    /// It has this one.
+    Held(u64),
+    /// It asks for the next, which outdates all others.
+    Wanted,
 }
 
 /// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a bulk shuffle's.

@@ -76,6 +76,19 @@ pub(super) async fn committed_offset(snapshot: &dyn Snapshot, table: RelationId,
     }))
 }
 
+/// The write that stores a producer's latest fencing token, in the row after its ring.
+pub(super) fn put_token(table: RelationId, producer: &str, token: u64) -> Put {
+    offsets::put_digests(table, producer, RING_PAGES, &token.to_le_bytes())
+}
+
+/// That token at a commit, or 0 if it has had none.
+pub(super) async fn committed_token(snapshot: &dyn Snapshot, table: RelationId, producer: &str) -> Result<u64> {
+    let row = read_row(snapshot, offsets::read_digests(table, producer, RING_PAGES)).await?;
+    Ok(row
+        .and_then(|row| row.column(0).as_binary::<i32>().value(0).first_chunk().copied())
+        .map_or(0, u64::from_le_bytes))
+}
+
 async fn read_row(snapshot: &dyn Snapshot, read: Read) -> Result<Option<RecordBatch>> {
     let found: Vec<_> = stream::iter(snapshot.read(read).await?).flatten().try_collect().await?;
     Ok(found.into_iter().find(|batch| batch.num_rows() > 0))

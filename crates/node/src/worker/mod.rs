@@ -54,8 +54,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::producers::Opened;
 use crate::Environment;
-use crate::network::{Link, Purpose, unavailable};
+use crate::network::{Link, Purpose, Token, unavailable};
 use assignment::WorkerAssignment;
 use calls::Calls;
 use clock::WorkerClock;
@@ -266,8 +267,8 @@ impl Shared {
             Purpose::Exchange(generation, from, lane) => {
                 self.assignment_in(generation).await?.arrivals[lane as usize].deliver(from, link)
             }
-            Purpose::Produce(generation, table, name, age) => {
-                self.host_producer(generation, (table, name), age, link).await?
+            Purpose::Produce(generation, table, name, age, token) => {
+                self.host_producer(generation, (table, name), age, token, link).await?
             }
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
@@ -398,12 +399,22 @@ impl Cluster for Worker {
     }
 
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>> {
-        Ok(self.0.open_stream((table, producer.into()), age).await?.0)
+        Ok(self.0.open_stream((table, producer.into()), age, Token::None).await?.0)
     }
 
-    async fn next_offset(&self, table: RelationId, producer: &str, age: Duration) -> Result<u64> {
+    async fn produce_with_token(
+        &self,
+        table: RelationId,
+        producer: &str,
+        age: Duration,
+        token: u64,
+    ) -> Result<Box<dyn Producer>> {
+        Ok(self.0.open_stream((table, producer.into()), age, Token::Held(token)).await?.0)
+    }
+
+    async fn next_offset(&self, table: RelationId, producer: &str, age: Duration) -> Result<(u64, u64)> {
         let generation = self.snapshot().await?.generation();
-        let (_, admitted) = self.0.open_stream((table, producer.into()), age).await?;
+        let (_, Opened { admitted, token }) = self.0.open_stream((table, producer.into()), age, Token::Wanted).await?;
         loop {
             let snapshot = self.snapshot().await?;
             if snapshot.generation() != generation {
@@ -411,7 +422,7 @@ impl Cluster for Worker {
             }
             let committed = digests::committed_offset(&*snapshot, table, producer).await?.last;
             if committed >= admitted {
-                return Ok(committed + 1);
+                return Ok((committed + 1, token));
             }
             let _ = tokio::time::timeout(producers::LOOK_EVERY, self.commit_after(snapshot.epoch())).await;
         }

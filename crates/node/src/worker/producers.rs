@@ -8,6 +8,9 @@
 //! Streams are ordered by when they reached the cluster, as an opening can take seconds to reach the home. It carries its
 //! age there, so no two clocks are compared. A home knows only its own generation's streams, so an opening that was held up
 //! while an earlier one ran is refused: it may have been overtaken there.
+//!
+//! A delay on the way to the cluster can't be seen there. So a producer can hold a fencing [`Token`], which is committed before it
+//! is given out. A stream with an earlier one than the latest is refused, and fences nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -31,7 +34,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
-use crate::network::{Encoded, Link, Purpose, unavailable};
+use crate::network::{Encoded, Link, Purpose, Token, unavailable};
 
 /// Batches that are further apart than this are taken to be new ones, and not a backlog that is being resent.
 const RESEND_GAP: Duration = Duration::from_millis(15);
@@ -87,30 +90,48 @@ struct Position {
     newest_stream: StreamId,
     /// The last offset admitted.
     offset: Offset,
+    /// The latest fencing token.
+    token: u64,
     /// Whether a batch has been admitted since producers were last counted. None until the first.
     has_sent: Option<bool>,
 }
 
-/// What a home answers: `Opened` with the last offset admitted, `Admitted` to each batch, and later `Acknowledged` to each that it took.
+/// Where a producer stood when a stream was opened.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Opened {
+    /// The last offset that older streams have had admitted.
+    pub admitted: u64,
+    /// The latest fencing token.
+    pub token: u64,
+}
+
+/// What a home answers: `Opened`, `Admitted` to each batch, and later `Acknowledged` to each that it took.
 #[derive(Serialize, Deserialize)]
 enum FromHome {
-    Opened(Result<u64>),
+    Opened(Result<Opened>),
     Admitted(Result<()>),
     Acknowledged(Result<Epoch>),
 }
 
 impl Shared {
-    /// Opens a stream whose call arrived this long ago. Also returns the last offset that older ones have had admitted.
-    pub(super) async fn open_stream(&self, key: Key, age: Duration) -> Result<(Box<dyn Producer>, u64)> {
+    /// Opens a stream whose call arrived this long ago.
+    pub(super) async fn open_stream(
+        &self,
+        key: Key,
+        age: Duration,
+        token: Token,
+    ) -> Result<(Box<dyn Producer>, Opened)> {
         let arrived = Instant::now() - age;
-        let opened = self.patiently(|| self.try_open_stream(key.clone(), arrived)).await;
+        let opened = self.patiently(|| self.try_open_stream(key.clone(), arrived, token)).await;
         // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
-        opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })
+        let (stream, opened) =
+            opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })?;
+        if is_outdated(token, opened.token) { Err(taken_over(&key.1)) } else { Ok((stream, opened)) }
     }
 
-    async fn try_open_stream(&self, key: Key, arrived: Instant) -> Result<(Box<dyn Producer>, u64)> {
+    async fn try_open_stream(&self, key: Key, arrived: Instant, token: Token) -> Result<(Box<dyn Producer>, Opened)> {
         self.check_not_held_up(&key, arrived)?;
-        let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed());
+        let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed(), token);
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
         let peers = self.calls.live_peers.clone();
@@ -128,9 +149,8 @@ impl Shared {
             let assignment = self.assignment()?;
             let home = home_in(&assignment.terms.ownership);
             if home == assignment.me {
-                let stream = self.open_at_home(assignment, key, arrived).await?;
-                let admitted = stream.page.last;
-                return Ok((Box::new(stream), admitted));
+                let (stream, opened) = self.open_at_home(assignment, key, arrived, token).await?;
+                return Ok((Box::new(stream), opened));
             }
             let dialling = assignment.dial(&self.environment, home, purpose(assignment.terms.generation));
             let link = assignment.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
@@ -139,11 +159,11 @@ impl Shared {
         let FromHome::Opened(opened) = peers.unless_gone(&address, link.receiver.recv()).await? else {
             return Err(recovering());
         };
-        let admitted = opened?;
+        let opened = opened?;
         let (batches, to_forward) = mpsc::unbounded_channel();
         // The producer hears that its home is gone as soon as the leader knows.
         self.serving.spawn(async move { peers.unless_gone(&address, forward(link, to_forward).map(Ok)).await });
-        Ok((Box::new(Away(batches)), admitted))
+        Ok((Box::new(Away(batches)), opened))
     }
 
     /// Fails if a stream had `arrived` while a generation ran that has ended since.
@@ -156,23 +176,41 @@ impl Shared {
         Ok(())
     }
 
-    async fn open_at_home(&self, assignment: Arc<WorkerAssignment>, key: Key, arrived: Instant) -> Result<AtHome> {
+    async fn open_at_home(
+        &self,
+        assignment: Arc<WorkerAssignment>,
+        key: Key,
+        arrived: Instant,
+        token: Token,
+    ) -> Result<(AtHome, Opened)> {
         self.check_not_held_up(&key, arrived)?;
         let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
-        let offset = digests::committed_offset(&*snapshot, key.0, &key.1).await?;
-        let Position { newest_stream: newest, offset: page, .. } =
-            (assignment.producers.positions.lock().entry(key.clone()))
-                .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
-                .or_insert(Position { newest_stream: stream, offset, has_sent: None })
-                .clone();
-        if newest > stream && newest.number < stream.number {
+        let (offset, committed) = futures::try_join!(
+            digests::committed_offset(&*snapshot, key.0, &key.1),
+            digests::committed_token(&*snapshot, key.0, &key.1)
+        )?;
+        let Position { newest_stream: newest, offset: page, token: latest, .. } = {
+            let mut positions = assignment.producers.positions.lock();
+            let first = Position { newest_stream: stream, offset, token: committed, has_sent: None };
+            let position = positions.entry(key.clone()).or_insert(first);
+            if !is_outdated(token, position.token) && stream >= position.newest_stream {
+                position.newest_stream = stream;
+                position.token += u64::from(token == Token::Wanted);
+            }
+            position.clone()
+        };
+        if newest > stream && (newest.number < stream.number || token == Token::Wanted) {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
             return Err(SqlState::FENCED.error(reason));
         }
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
-        Ok(AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None })
+        if token == Token::Wanted {
+            commit_token(&assignment, &key).await?;
+        }
+        let opened = Opened { admitted: page.last, token: latest };
+        Ok((AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None }, opened))
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -181,12 +219,14 @@ impl Shared {
         generation: Generation,
         key: Key,
         age: Duration,
+        token: Token,
         link: Link,
     ) -> Result<()> {
         let (Link { sender, mut receiver }, arrived) = (link, Instant::now() - age);
-        let opened = async { self.open_at_home(self.assignment_in(generation).await?, key, arrived).await }.await;
-        sender.send(&FromHome::Opened(opened.as_ref().map(|it| it.page.last).map_err(Clone::clone))).await?;
-        let mut producer = opened?;
+        let opened =
+            async { self.open_at_home(self.assignment_in(generation).await?, key, arrived, token).await }.await;
+        sender.send(&FromHome::Opened(opened.as_ref().map(|(_, opened)| *opened).map_err(Clone::clone))).await?;
+        let (mut producer, _) = opened?;
 
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
         let admit = async {
@@ -210,6 +250,27 @@ impl Shared {
             ended = admit => ended,
         }
     }
+}
+
+fn is_outdated(token: Token, latest: u64) -> bool {
+    matches!(token, Token::Held(held) if held < latest)
+}
+
+fn taken_over(producer: &str) -> Error {
+    SqlState::FENCED.error(format!("a newer stream of producer \"{producer}\" has taken over"))
+}
+
+/// Commits a producer's latest fencing token.
+async fn commit_token(assignment: &WorkerAssignment, key: &Key) -> Result<()> {
+    let capacity = assignment.inbox.capacity_for(&[]).await?;
+    let pending = {
+        // Locked, so that tokens are written in their order.
+        let positions = assignment.producers.positions.lock();
+        let put = digests::put_token(key.0, &key.1, positions[key].token);
+        assignment.inbox.admit_statement(capacity, Write::Put(put), None)?
+    };
+    let (outcome, epoch) = pending.receipt().await?;
+    if assignment.committed(epoch).await { outcome.map(drop) } else { Err(recovering()) }
 }
 
 /// The latest commit, unless the assignment has been replaced unawares. Then producers may have gone on at another home, and
@@ -303,7 +364,7 @@ impl AtHome {
     fn own_offset<'a>(&self, positions: &'a mut BTreeMap<Key, Position>) -> Result<&'a mut Offset> {
         let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
         if position.newest_stream != self.stream {
-            return Err(SqlState::FENCED.error(format!("a newer stream of producer \"{name}\" has taken over")));
+            return Err(taken_over(name));
         }
         Ok(&mut position.offset)
     }

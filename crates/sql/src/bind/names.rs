@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::access::{AccessChange, Named};
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{PUBLIC, TEMPORARY, is_temporary, qualify};
 use seamline_core::catalog::{Noun, Relation};
@@ -120,12 +121,18 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Takes for granted that the schemas that a command drops or renames stay as they are.
+    /// Takes for granted that the schemas that a command names keep their names.
     pub(super) fn note_schemas(&self, command: &Command) {
         match command {
             Command::Together(commands) => commands.iter().for_each(|command| self.note_schemas(command)),
             Command::DropSchema { name, .. } | Command::RenameSchema { name, .. } => {
                 self.assume(Premise::members(self.context.catalog, name));
+            }
+            Command::Access(AccessChange::Privileges(named, _) | AccessChange::Owner(named, _))
+            | Command::Comment { on: named, .. } => {
+                if let Named::Schema(name) | Named::RelationsIn(name) | Named::FutureRelations(_, Some(name)) = named {
+                    self.assume(Premise::same_schema(self.context.catalog, name));
+                }
             }
             _ => {}
         }

@@ -266,7 +266,7 @@ fn dependencies(catalog: &Catalog) -> Vec<Row> {
         Vec::from_iter(upstream.into_iter().map(|upstream| vec![name(relation), text(relation.noun()), upstream]))
     };
     // An index may be newer than a view that reads it, but what it is on never is.
-    let mut relations = Vec::from_iter(catalog.iter());
+    let mut relations = Vec::from_iter(catalog.iter().filter(|(_, relation)| !relation.is_staging_table()));
     relations.sort_by_key(|(id, relation)| relation.index().map_or(*id, |index| index.on));
     relations.into_iter().flat_map(rows).collect()
 }

@@ -154,6 +154,13 @@ impl Statement {
         self.scanned().iter().any(|source| matches!(source, Source::System(_)))
     }
 
+    /// Whether it reads `pg_catalog`, or another list of all relations' definitions.
+    pub fn lists_relations(&self) -> bool {
+        self.scanned()
+            .iter()
+            .any(|source| matches!(source, Source::Catalog(_) | Source::System(SystemView::Dependencies)))
+    }
+
     /// Whether it reads `seamline.sources`.
     pub fn shows_sources(&self) -> bool {
         self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Sources)))

@@ -260,7 +260,7 @@ impl Held {
     }
 
     /// Whether it sees other rows in a table than are committed.
-    fn has_changed(&self, table: RelationId) -> bool {
+    pub fn has_changed(&self, table: RelationId) -> bool {
         self.has_redefined(table) || self.write_sets.contains_key(&(table, 0))
     }
 

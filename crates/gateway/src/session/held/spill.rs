@@ -13,12 +13,17 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::write::{Action, Digest, Dml, Put, Write, repeated_conflict};
 use seamline_core::{Error, RelationId, Result};
+use seamline_sql::Target;
 
 use super::bulk::{is_too_large, too_large};
+use super::write_set::WriteSet;
 use super::{Change, Held};
 use crate::guard::compute;
 use crate::session::load::{Load, Staging};
 use crate::session::{Block, Interrupt, Session};
+
+/// The most layers that a table gets for insertions that would fit in an empty transaction. Each costs its reads a lookup.
+const MAX_STAGED_INSERTS: usize = 16;
 
 /// A staging table with some of the rows that a transaction has inserted into one table.
 pub struct Spill {
@@ -81,6 +86,12 @@ impl Session {
 
     /// Holds a write whose rows are not shown to the client, and returns their count. It spills, and splits an `ON CONFLICT`, as it must.
     pub(in crate::session) async fn hold_in_parts(&mut self, write: Write, interrupt: &Interrupt) -> Result<u64> {
+        if let Write::Put(put) = &write
+            && self.must_stage(put)
+        {
+            let load = interrupt.guard(Box::pin(self.stage_put(put.clone()))).await?;
+            return Box::pin(self.finish_load(load, interrupt)).await;
+        }
         let (mut parts, mut count, statements) = (vec![write], 0, self.transaction().held.statements);
         while let Some(part) = parts.pop() {
             match interrupt.guard(self.hold_unseen(&part)).await {
@@ -92,6 +103,26 @@ impl Session {
         let held = &mut self.transaction().held;
         (held.statements, held.statements_before_read) = (statements + 1, held.statements_before_read.min(statements));
         Ok(count)
+    }
+
+    /// Whether an insertion is to be a bulk load, as its block has no room left for it. A string spills instead.
+    fn must_stage(&mut self, put: &Put) -> bool {
+        let (is_in_block, held) = (self.block() == Block::Open, &self.transaction().held);
+        let writes = held.write_sets.get(&(put.table, held.origin(put.table).since));
+        is_in_block
+            && held.bytes_left().is_none_or(|left| left < WriteSet::bytes_to_insert(writes, put))
+            && held.spills(put.table).len() < MAX_STAGED_INSERTS
+            && self.check_load(put.table).is_ok()
+    }
+
+    async fn stage_put(&mut self, put: Put) -> Result<Load> {
+        let commit = self.snapshot().await?;
+        let catalog = self.transaction().held.catalog({ commit }.catalog()).await?;
+        put.binding.check(&catalog)?;
+        let mut target = Target::new(put.table, catalog.get(put.table).expect("its binding names it").clone());
+        target.binding = put.binding.clone();
+        let mut load = self.begin_load(&target).await?;
+        self.add_to_load(&mut load, put).await.map(|()| load)
     }
 
     /// The halves of a write that has failed with `error`, if they might not.

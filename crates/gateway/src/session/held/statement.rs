@@ -12,6 +12,7 @@ use seamline_sql::{Explain, Serials, Statement};
 
 use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
 use super::dml::DmlExecutor;
+use super::overlay::Overlay;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
@@ -105,18 +106,19 @@ impl Session {
         self.transaction().held.serials.get_or_insert_with(|| Arc::new(workers.for_transaction())).clone()
     }
 
-    /// What a statement is to read: the `commit`, with the changes that the transaction has made.
+    /// What a statement is to read: the `commit`, with the changes that the transaction has made, and no other's temporary tables.
     pub(in crate::session) async fn with_own_changes(
         &mut self,
         statement: &Statement,
         commit: Arc<dyn Snapshot>,
     ) -> Result<Arc<dyn Snapshot>> {
+        let catalog = self.transaction().held.catalog(commit.catalog()).await?;
+        let listed = statement.lists_relations().then(|| self.temporary.without_others(&catalog)).flatten();
         let transaction = self.transaction();
-        if transaction.held.is_empty() {
+        if transaction.held.is_empty() && listed.is_none() {
             return Ok(commit);
         }
         let read = Vec::from_iter(statement.relations());
-        let catalog = transaction.held.catalog(commit.catalog()).await?;
         for &relation in &read {
             if transaction.held.has_changed_rejects(&catalog, relation)
                 && let Err(error) =
@@ -134,7 +136,7 @@ impl Session {
         if must_check && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update) {
             return Err(too_large());
         }
-        Ok(Arc::new(overlay))
+        Ok(Arc::new(Overlay { catalog: listed.unwrap_or(catalog), ..overlay }))
     }
 
     /// The write of a `COPY`'s rows, with numbers in its serial columns.

@@ -231,6 +231,13 @@ impl WriteSet {
         size.bytes + size.index_bytes
     }
 
+    /// The same for an insertion into a table that has these `writes` so far.
+    pub fn bytes_to_insert(writes: Option<&Self>, put: &Put) -> usize {
+        let mut size = Size::default();
+        size.add(&Entry::Insert(put.clone()));
+        size.bytes + if writes.is_some_and(|it| it.index.is_some() || it.has_dml()) { size.index_bytes } else { 0 }
+    }
+
     /// Adds an insertion, which came after so many `savepoints`.
     pub fn insert(&mut self, savepoints: usize, put: Put) -> Result<()> {
         let mut put = Put { rows: self.relation.upgrade(put.rows), ..put };

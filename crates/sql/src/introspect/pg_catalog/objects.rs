@@ -80,7 +80,7 @@ pub struct Index<'a> {
 
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
     catalog.iter().filter_map(|(id, relation)| match &relation.kind {
-        Kind::Table { key } if !key.is_empty() => {
+        Kind::Table { key } if !key.is_empty() && !relation.is_staging => {
             let (name, table) = (relation.constraint_name(), (oid(id), &**relation));
             Some(Index { oid: oid(id) + 1, name, table, key: key.clone(), is_primary: true, is_ready: true })
         }
@@ -104,6 +104,7 @@ pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
     catalog
         .iter()
         .filter(|(_, relation)| !matches!(relation.noun(), Noun::Index | Noun::Sink | Noun::Function))
+        .filter(|(_, relation)| !relation.is_staging_table())
         .map(|(id, relation)| (oid(id), &**relation))
 }
 

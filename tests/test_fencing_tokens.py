@@ -1,0 +1,43 @@
+"""A token from `next_offset` orders a producer's streams, however late one of them arrives."""
+
+import contextlib
+import json
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+from harness import Stream, patiently, until
+
+SCHEMA = pa.schema([("n", pa.int64())])
+
+
+def new_token(cluster):
+    question = json.dumps({"table": "log", "producer": "p"}).encode()
+    with contextlib.suppress(flight.FlightUnavailableError):
+        [answer] = flight.connect(cluster.workers[0].flight).do_action(("next_offset", question))
+        return json.loads(answer.body.to_pybytes())["token"]
+
+
+def send(stream, offset, n):
+    with contextlib.suppress(flight.FlightError):
+        stream.send(offset, [(n,)])
+    stream.await_offset(offset)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_stream_that_arrives_after_its_successor_is_fenced(launch, restarts):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint)")
+    older, newer = (until(lambda: new_token(cluster), "it has a token") for _ in range(2))
+    if restarts:
+        cluster.kill()
+        cluster.start()
+        patiently(cluster.sql, "FLUSH")
+    successor = Stream(cluster, "log", SCHEMA, token=newer)
+    send(successor, 1, 1)
+    for worker in range(2):
+        with pytest.raises(pa.ArrowException, match="has taken over"):
+            send(Stream(cluster, "log", SCHEMA, worker=worker, token=older), 2, 666)
+    send(successor, 2, 2)
+    assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]
