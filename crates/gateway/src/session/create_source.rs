@@ -18,10 +18,10 @@ use seamline_core::source::Secret;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
-use super::create_view::{CANCEL_TIMEOUT, stays, undone};
+use super::create_view::{CANCEL_TIMEOUT, beside_commit, stays, undone};
 use super::held::Change;
 use super::recovery::persist;
-use super::transaction::{beside_commit, unless_refused};
+use super::transaction::unless_refused;
 use super::{Interrupt, Session};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);

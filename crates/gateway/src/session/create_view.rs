@@ -194,6 +194,11 @@ impl Session {
     }
 }
 
+/// What an error becomes in a wait that follows the commit of a whole transaction.
+pub(super) fn beside_commit(error: Error) -> Error {
+    SqlState::OUTCOME_UNKNOWN.error(format!("{}; the transaction's other changes are committed", error.message))
+}
+
 /// The error of a `CREATE` that has failed with `cause`, and whose relation can't be dropped.
 pub(super) fn stays(cause: &Error, name: &str, reason: &str) -> Error {
     SqlState::OUTCOME_UNKNOWN.error(format!("{}, but {name} stays: {reason}", cause.message))

@@ -290,11 +290,6 @@ pub fn after_commit(error: Error) -> Error {
     SqlState::OUTCOME_UNKNOWN.error(format!("{}; but the statement's change has been committed", error.message))
 }
 
-/// The same for a wait that follows the commit of a whole transaction.
-pub fn beside_commit(error: Error) -> Error {
-    SqlState::OUTCOME_UNKNOWN.error(format!("{}; the transaction's other changes are committed", error.message))
-}
-
 /// The same for a wait for a rebuild that is committed. One that has failed gives its own reason.
 pub fn unless_refused(error: Error) -> Error {
     if [SqlState::REFUSED, SqlState::NOT_READY].contains(&error.state) { error } else { after_commit(error) }

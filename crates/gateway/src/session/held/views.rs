@@ -12,9 +12,9 @@ use seamline_core::cluster::Command;
 use seamline_core::{Catalog, Error, Result, SqlState};
 
 use super::{Change, Held, refusal};
+use crate::session::create_view::beside_commit;
 use crate::session::load::{Staging, interrupted};
 use crate::session::recovery::persist;
-use crate::session::transaction::beside_commit;
 use crate::session::{Block, Interrupt, Session};
 
 /// What a transaction can't do while its [only change](Held::sole_view) is a view.
