@@ -8,6 +8,7 @@ mod export;
 mod external;
 mod int96;
 mod new_file;
+mod no_overwrite;
 mod pages;
 mod parquet;
 mod pattern;
