@@ -43,7 +43,7 @@ pub async fn send(load: Arc<Load>, mut rng: StdRng) {
         if load.define(&insert, &mut rng).await.is_some() {
             surge += 1;
             load.history.record(Event::Surged { count: surge, at: load.history.now() });
-            let trails = value("SELECT trailing FROM seamline.views WHERE name = 'costly'", &mut rng).await;
+            let trails = value("SELECT \"trailing\" FROM seamline.views WHERE name = 'costly'", &mut rng).await;
             size += if trails.as_deref() == Some("f") { size / 4 } else { 0 };
         }
     }
