@@ -90,3 +90,17 @@ A fourth model, which had written none of them, reviewed the changes up to `a85a
 | `test_partial_failures`: the throttled worker is restarted in its place | As strict. A newcomer now fills its memory cache, so the old set-up caused no fault. |
 | The executor's shares: the test's clock waits out a kept core | The same shares are demanded. |
 | `a_segment_is_stored_as_it_always_was`: a new checksum | **Weaker.** Its distinct strings are now packed plainly, so only the sample stores pin the dictionary encoding. No stored byte has changed its meaning. |
+
+## Put back after `586a21a3`
+
+| tests | now |
+| --- | --- |
+| `test_protection`: cores | It has its cross join again, with 20 hashes, as a known issue. |
+| `test_freshness`: a newcomer on a narrow path | That it joins and stays is demanded again. Only lateness is excused. |
+| `test_truncation`: all views come to keep all rows | Demanded again, after further deletions. The top N never does, which is a known issue. |
+| `test_hostile_clients`: 900 idle sessions | The worker turns the 943rd away, holding 44 MiB. In the place of the count, it must be within its 64 MiB, with no tolerance. |
+| `test_cdc_publications` | The publication's tables are compared again, as well as its own rows. |
+| `test_identity`: an old copy beneath a mount | Back as a known issue, and it needs no right to mount. |
+| `scenarios/shedding` | It looks after each epoch or so of the half hour, so a view that flaps fails it. |
+
+Still weaker: no test compares two equal views' progress; the seeds from 6,500,000 skip the check of recoveries' causes; and the 37 seeds that once failed prove nothing about their bugs.
