@@ -71,7 +71,13 @@ impl Catalog {
         let misplanned = Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
-        if steps.is_empty() && topics.is_empty() && outdated.is_empty() && unowned.is_empty() && shortened.is_empty() && misplanned.is_empty() {
+        if steps.is_empty()
+            && topics.is_empty()
+            && outdated.is_empty()
+            && unowned.is_empty()
+            && shortened.is_empty()
+            && misplanned.is_empty()
+        {
             return None;
         }
         let mut catalog = self.clone();

@@ -195,7 +195,8 @@ impl Shared {
         )?;
         let Position { newest_stream: newest, token: latest, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
-            let first = Position { newest_stream: stream, offset, token: committed, has_sent: None, undecided: Arc::default() };
+            let first =
+                Position { newest_stream: stream, offset, token: committed, has_sent: None, undecided: Arc::default() };
             let position = positions.entry(key.clone()).or_insert(first);
             if !is_outdated(token, position.token) && stream >= position.newest_stream {
                 position.newest_stream = stream;
