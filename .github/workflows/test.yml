@@ -10,4 +10,7 @@ jobs:
     timeout-minutes: 300
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The tests of upgrades build the previous release's commit.
+          fetch-depth: 0
       - run: ./test
