@@ -60,7 +60,8 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket
         Ok(origin) => origin,
         Err(_) => store.drawing_on_reserve(retry_for(TIMEOUT, || store.fingerprint())).await?,
     };
-    let known = retry_for(TIMEOUT, || prepare(&origin, commit, to)).await?;
+    let mounted = to.as_now_mounted()?;
+    let known = retry_for(TIMEOUT, || prepare(&origin, commit, &mounted)).await?;
     let to = &to.known_by(ORIGIN.0, ORIGIN.1);
     let copied = copy(store, commit, to, &known).await?;
     // Without conditional writes, another store's first backup may have taken the destination since.
@@ -138,6 +139,7 @@ pub async fn restore(
             SqlState::INVALID_ARGUMENT.error("the store or the commit log is a cluster's; restore into empty ones")
         );
     } else if !is_resumed {
+        let store = &store.as_now_mounted()?;
         check_empty(store, "the store is not empty").await?;
         store.put_file(ORIGIN.0, RESTORING, origin).await?;
     }

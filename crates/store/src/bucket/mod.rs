@@ -26,6 +26,7 @@ mod timing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -115,6 +116,8 @@ pub struct Bucket {
     endpoint: Option<Arc<str>>,
     /// See [`Self::known_by`].
     landmark: Option<Arc<Path>>,
+    /// See [`Self::as_now_mounted`].
+    folder_id: Option<(u64, u64)>,
     /// If that is what it is.
     folder: Option<Arc<str>>,
     /// For each [`Direction`].
@@ -151,6 +154,7 @@ impl Bucket {
             location: Arc::default(),
             endpoint: None,
             landmark: None,
+            folder_id: None,
             folder: None,
             traffic: Arc::default(),
             throttles: Throttles::default(),
@@ -237,6 +241,12 @@ impl Bucket {
         Self { landmark: Some(Path::from_iter([folder, name]).into()), ..self.clone() }
     }
 
+    /// The same, but a folder is out of reach while another is at its path. This is for writing the file that it will be
+    /// [known by](Self::known_by), which also outlasts a mount under another device number.
+    pub(crate) fn as_now_mounted(&self) -> Result<Self> {
+        Ok(Self { folder_id: self.folder.as_deref().map(folder_id).transpose().map_err(unavailable)?, ..self.clone() })
+    }
+
     /// Keeps a [`Note`] in a node's own folder of what it [relies on](Self::rely_on).
     pub fn remembered_in(self, node_folder: &std::path::Path) -> Self {
         let served = Served::read(node_folder, self.folder.as_deref(), &self.location);
@@ -309,6 +319,11 @@ impl Bucket {
 
     async fn find_label(&self) -> object_store::Result<()> {
         let absent = |reason: String| Err(object_store::Error::Generic { store: "identity", source: reason.into() });
+        if let Some((folder, id)) = self.folder.as_deref().zip(self.folder_id)
+            && folder_id(folder).ok() != Some(id)
+        {
+            return absent(format!("{folder} is no longer the same folder: mount it again"));
+        }
         let term = *self.term.lock();
         if term.is_none()
             && let Err(refusal) = self.check_note().await?
@@ -505,6 +520,11 @@ pub fn create_folder(folder: &std::path::Path) -> std::io::Result<()> {
 pub fn folder_at(location: &str) -> Option<&str> {
     let has_scheme = location.split_once('/').is_some_and(|(first, _)| first.ends_with(':'));
     location.strip_prefix("file://").or((!has_scheme).then_some(location))
+}
+
+/// The device and the inode of what is at this path.
+fn folder_id(folder: &str) -> std::io::Result<(u64, u64)> {
+    std::fs::metadata(folder).map(|it| (it.dev(), it.ino()))
 }
 
 fn unavailable(error: impl std::fmt::Display) -> Error {
