@@ -29,6 +29,8 @@ use crate::{init, lock};
 
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How long the nodes' start waits for the store to be initialized.
+const INIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A start that takes longer than this is remarked on.
 const SLOW_START: Duration = Duration::from_secs(15);
 
@@ -185,7 +187,7 @@ fn location(text: &str) -> Result<String> {
     Ok(folder_at(text).map_or_else(|| Ok(text.into()), absolute)?.display().to_string())
 }
 
-/// Lets the coordinators found a cluster, if the `store` has none. While that fails, the nodes say what is wrong with it.
+/// Initializes a `store` that has failed at first. Meanwhile, the nodes say what is wrong with it.
 async fn keep_initializing(store: &str) -> Infallible {
     while init::initialize(store).await.is_err() {
         sleep(RETRY_AFTER).await;
@@ -195,6 +197,8 @@ async fn keep_initializing(store: &str) -> Infallible {
 
 /// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.
 async fn start(nodes: &mut [Supervised], dir: &Path, store: &str) -> Result<()> {
+    // Before the coordinators start, or they would warn that a new store holds no cluster.
+    let is_prepared = matches!(timeout(INIT_TIMEOUT, init::initialize(store)).await, Ok(Ok(_)));
     let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.clone()).collect();
     let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
     let serving = join_all(workers.iter().map(async |worker| {
@@ -218,7 +222,7 @@ async fn start(nodes: &mut [Supervised], dir: &Path, store: &str) -> Result<()> 
     };
     tokio::select! {
         outcome = failing => outcome?,
-        never = keep_initializing(store) => match never {},
+        never = keep_initializing(store), if !is_prepared => match never {},
         _ = serving => {}
     }
     // The cluster exists now, so no restart may found another.
