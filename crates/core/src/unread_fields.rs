@@ -8,9 +8,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Relation;
-use crate::{Result, SqlState};
-
 /// The option that lists the columns whose NULLs the user has accepted.
 pub const PARTIAL_COLUMNS: &str = "partial_columns";
 /// The most names that are kept. Beyond them, any field may have been unread.
@@ -59,29 +56,4 @@ impl UnreadFields {
 
 fn folded(field: &str) -> String {
     field.chars().take(MAX_NAME_CHARS).flat_map(char::to_lowercase).collect()
-}
-
-impl Relation {
-    /// Fails if the column at this index lacks values that the table's topic has had.
-    pub(crate) fn check_filled(&self, column: usize) -> Result<()> {
-        let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
-        let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
-        let list = |option| source.option(option).unwrap_or_default().split_terminator(',').map(str::trim);
-        let name = &*own.name;
-        let aliases = list("field_aliases").filter_map(|it| it.rsplit_once('=')).filter(|it| it.0.trim() == name);
-        let mut fields = aliases.map(|it| it.1.trim()).chain([name]);
-        if name.is_empty()
-            || fields.all(|field| unread.first_column(field) > column)
-            || list(PARTIAL_COLUMNS).chain(list("ignored_columns")).any(|accepted| accepted == name)
-        {
-            return Ok(());
-        }
-        let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
-        let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
-        Err(SqlState::NOT_READY.error(format!(
-            "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
-             accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
-            self.name
-        )))
-    }
 }

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use super::path::SAFE_PATH;
 use super::settings::{Database, Tls};
 use super::tls;
-use super::wire::{self, Lsn, violation};
+use super::wire::{self, Lsn, MISMATCH, broken, violation};
 use crate::job::DOWN;
 use crate::options::invalid;
 
@@ -33,8 +33,6 @@ const KEEPALIVE: TcpKeepalive =
 
 pub const LOCK_NOT_AVAILABLE: &str = "55P03";
 pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new("42501");
-/// The server answers, but not with the TLS or the kind of login that the options ask for.
-pub const MISMATCH: SqlState = SqlState::new("08004");
 
 /// They make every value print exactly, and print and parse in the one way that is used here, whatever the server's defaults are.
 const SETTINGS: [(&str, &str); 17] = [
@@ -296,8 +294,4 @@ pub fn for_client(error: Error) -> Error {
 /// From a server that is starting, this code would pass for the cluster's own.
 fn upstream(error: Error) -> Error {
     if error.state == SqlState::UNAVAILABLE { DOWN.error(error.message) } else { error }
-}
-
-pub fn broken(error: io::Error) -> Error {
-    DOWN.error(format!("the connection is broken: {error}"))
 }

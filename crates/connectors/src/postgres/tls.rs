@@ -14,8 +14,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::connection::{MISMATCH, broken};
 use super::settings::{Database, Tls};
+use super::wire::{MISMATCH, broken};
 use crate::options::invalid;
 
 pub async fn secure(socket: TcpStream, database: &Database) -> Result<TlsStream<TcpStream>> {

@@ -1,6 +1,13 @@
 //! The messages that PostgreSQL sends: rows, and the log as `pgoutput` (version 1) writes it. Values are not copied.
 
+use std::io;
+
 use seamline_core::{Error, Result, SqlState};
+
+use crate::job::DOWN;
+
+/// The server answers, but not with the TLS or the kind of login that the options ask for.
+pub const MISMATCH: SqlState = SqlState::new("08004");
 
 /// A place in the log.
 pub type Lsn = u64;
@@ -153,6 +160,10 @@ pub fn lsn(text: &str) -> Result<Lsn> {
 
 pub fn violation() -> Error {
     SqlState::PROTOCOL_VIOLATION.error("the server sent something that PostgreSQL's protocol doesn't allow here")
+}
+
+pub fn broken(error: io::Error) -> Error {
+    DOWN.error(format!("the connection is broken: {error}"))
 }
 
 struct Cursor<'a>(&'a [u8]);

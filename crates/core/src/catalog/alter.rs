@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::evolution::Constant;
 use super::relation::{Column, Relation};
 use crate::ipc;
+use crate::unread_fields::PARTIAL_COLUMNS;
 
 /// One action of an `ALTER TABLE`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +65,29 @@ impl Relation {
         columns
             .into_iter()
             .try_for_each(|column| self.check_not_dropped([column]).and_then(|()| self.check_filled(column)))
+    }
+
+    /// Fails if the column at this index lacks values that the table's topic has had.
+    fn check_filled(&self, column: usize) -> Result<()> {
+        let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
+        let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
+        let list = |option| source.option(option).unwrap_or_default().split_terminator(',').map(str::trim);
+        let name = &*own.name;
+        let aliases = list("field_aliases").filter_map(|it| it.rsplit_once('=')).filter(|it| it.0.trim() == name);
+        let mut fields = aliases.map(|it| it.1.trim()).chain([name]);
+        if name.is_empty()
+            || fields.all(|field| unread.first_column(field) > column)
+            || list(PARTIAL_COLUMNS).chain(list("ignored_columns")).any(|accepted| accepted == name)
+        {
+            return Ok(());
+        }
+        let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
+        let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
+        Err(SqlState::NOT_READY.error(format!(
+            "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
+             accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
+            self.name
+        )))
     }
 
     /// Fails if one of the columns at these indices has been dropped in the database that the table follows.
