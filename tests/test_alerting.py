@@ -6,7 +6,7 @@ import time
 import pyarrow as pa
 from playwright.sync_api import expect
 
-from harness import Upstream, known_issue, patiently, shows_bug, until
+from harness import Upstream, patiently, until
 from harness.bucket import etcd
 from harness.loads import QUADRATIC, USUAL, hashed, stream_steadily
 from harness.staleness import PROMISE_S
@@ -56,7 +56,6 @@ def test_the_alert_fires_while_the_log_is_down(stack, launch):
     until(lambda: metrics(cluster.workers[0]) == {("seamline_leader_reachable",): 0}, "only the alert's series is left")
 
 
-@known_issue("lag_seconds starts from zero at each recovery")
 def test_a_followed_tables_lag_outlasts_a_change_of_leader(stack, launch):
     upstream = stack.enter_context(Upstream())
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
@@ -69,5 +68,4 @@ def test_a_followed_tables_lag_outlasts_a_change_of_leader(stack, launch):
     patiently(cluster.pass_commits, 3)
     time.sleep(3)
     age_s, lag_s = time.monotonic() - crashed, patiently(cluster.value, lag)
-    with shows_bug():
-        assert lag_s is None or lag_s > age_s - 2
+    assert lag_s is None or lag_s > age_s - 2

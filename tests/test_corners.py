@@ -191,7 +191,6 @@ def test_a_name_that_trim_also_uses_keeps_the_from_after_it(oracle, word):
         ("CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY (START WITH 5 INCREMENT BY 2))", "42601"),
         ("CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS a, 2 AS a", "42701"),
         ("DROP TABLE IF EXISTS nowhere.t", "3F000"),
-        ("ALTER TABLE t SET SCHEMA public", "42P07"),
     ],
 )
 def test_what_postgresql_takes_runs_or_is_refused_as_not_built(cluster, oracle, statement, sqlstate):
@@ -202,10 +201,13 @@ def test_what_postgresql_takes_runs_or_is_refused_as_not_built(cluster, oracle, 
         cluster.sql(statement)
 
 
-@known_issue("SET TRANSACTION READ ONLY outlasts its savepoint")
+def test_a_table_can_be_moved_to_its_own_schema(oracle):
+    oracle.run("CREATE TABLE t (n int)")
+    assert oracle.cluster.sql("ALTER TABLE t SET SCHEMA public", "SELECT count(*) FROM public.t") == [(0,)]
+
+
 def test_read_only_ends_with_its_savepoint(cluster, oracle):
     oracle.run("CREATE TABLE t (n int)")
     block = "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; INSERT INTO t VALUES (1); COMMIT"
     oracle.postgres.execute(block)
-    with shows_bug("25006"):
-        cluster.sql(*block.split(";"))
+    cluster.sql(*block.split(";"))
