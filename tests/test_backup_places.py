@@ -65,5 +65,6 @@ def test_only_an_endpoint_that_the_cluster_has_met_has_its_sinks(stack, launch):
     run_at(gateway, "INSERT INTO t VALUES (1)")
     until(lambda: upstream.sql("SELECT * FROM received"), "the sink has sent the row")
     run_at(replica, "DELETE FROM t")
-    until(lambda: "ADOPT" in (patiently(cluster.value, "SELECT error FROM seamline.sinks") or ""), "the sink is down")
+    error = "SELECT error FROM seamline.sinks"
+    until(lambda: "this one is a copy of" in (patiently(cluster.value, error) or ""), "the sink is down")
     assert upstream.sql("SELECT * FROM received") == [(1,)]

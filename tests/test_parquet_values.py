@@ -59,9 +59,9 @@ def test_a_boolean_goes_into_text_as_a_cast_gives_it(load):
 
 
 def test_an_infinite_timestamp_in_nanoseconds_becomes_no_date(load):
-    for ticks in 2**63 - 1, 1 - 2**63:
+    for ticks, sqlstate in (2**63 - 1, "0A000"), (1 - 2**63, "22008"):
         for column in "timestamp", "date":
-            with refused("22008"):
+            with refused(sqlstate):
                 load(pa.array([ticks], pa.timestamp("ns")), column)
 
 

@@ -61,8 +61,8 @@ def registry():
 
 @pytest.fixture
 def read(cluster, mock, registry):
-    def read(format, message):
-        source = mock.source("t", format=format, schema_registry=registry.url)
+    def read(format, message, **options):
+        source = mock.source("t", format=format, schema_registry=registry.url, **options)
         cluster.sql(f"CREATE TABLE t (id bigint {'PRIMARY KEY' * ('upsert' in format)}, amount bigint) {source}")
         mock.send("t", [message])
         await_offsets(cluster, {"t/0": 0})
@@ -107,7 +107,7 @@ def test_references_are_found_in_the_context_of_their_schema(cluster, mock, regi
 def test_an_id_that_the_registry_gives_to_another_schema_is_not_read_by_the_old(cluster, mock, registry, read, format):
     old, new, message = FORMATS[format]
     registry.register(old, "t-value")
-    assert read(format, message) == [(7, 50)]
+    assert read(format, message, on_error="skip") == [(7, 50)]
     registry.entries[0] = new
     time.sleep(1.1)
     mock.send("t", [message])

@@ -15,7 +15,7 @@ SHIFTS = [
 TESTS = [
     "localtime - starts BETWEEN interval '0' AND interval '8 hours'",
     "starts - localtime < interval '22 hours'",
-    "interval '-1 day' < localtime(0) - starts",
+    "interval '-1 day' < localtime - starts",
     "extract(epoch FROM localtime - starts) / 3600 < 10",
 ]
 
