@@ -68,7 +68,7 @@ impl Relation {
     }
 
     /// Fails if the column at this index lacks values that the table's topic has had.
-    fn check_filled(&self, column: usize) -> Result<()> {
+    fn check_filled(&self, column: usize) -> crate::Result<()> {
         let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
         let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
         let list = |option| source.option(option).unwrap_or_default().split_terminator(',').map(str::trim);
@@ -83,7 +83,7 @@ impl Relation {
         }
         let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
         let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
-        Err(SqlState::NOT_READY.error(format!(
+        Err(crate::SqlState::NOT_READY.error(format!(
             "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
              accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
             self.name
