@@ -304,7 +304,7 @@ def test_a_writer_cant_drop_a_sink_by_cancelling_its_view(closed):
         until(lambda: closed.sql("SELECT 1 FROM pg_matviews"), "the view is defined")
         closed.sql(f"CREATE SINK out FROM v {receiver.source('copy')}")
         writer.cancel()
-        with refused("40003", "cannot drop sink out"):
+        with refused("40003", "sink out has been created on it"):
             creating.result()
         assert closed.sql("SELECT name FROM seamline.sinks") == [("out",)]
 
