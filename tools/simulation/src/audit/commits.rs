@@ -176,7 +176,7 @@ impl Audit {
             && !upgrades::compare(&last.catalog, &committed.catalog, &committed.definitions)
         {
             evolution::count(&last.catalog, &last.commit.trailing.views().collect(), &committed.definitions);
-            compare_views(&last, &committed, &self.steps);
+            compare_views(&last, &committed, &self.ledger.cancelled, &self.steps);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused, &self.steps);
         }
@@ -234,7 +234,7 @@ fn copies(parts: &[Changes], columns: &[usize]) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
+fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<RelationId>, steps: &Steps) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -295,8 +295,13 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
             relation.name
         );
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
-        let has_cause =
-            is_too_costly(&view.state) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
+        // A cancel fails an unfinished view that others have been created on.
+        let was_cancelled = cancelled.contains(&id)
+            && (!was_ready || may_restart || has_been_failed())
+            && relation.failure().is_some_and(|error| error.message.contains("its creation was cancelled"));
+        let has_cause = was_cancelled
+            || is_too_costly(&view.state) && view.index.is_none()
+            || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause: {:?}", relation.name, view.state);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::Catalog;
 use seamline_core::catalog::{Column, Definition, Expiry, Relation};
+use seamline_core::{Catalog, RelationId};
 use seamline_model::{Row, Value, pick};
 
 use crate::marks::Mark;
@@ -131,6 +131,8 @@ pub struct Ledger {
     pub relations: BTreeMap<String, Life>,
     /// How many drops have been sent and not answered.
     pub drops_awaited: usize,
+    /// The views that have ever been sent a cancel.
+    pub cancelled: BTreeSet<RelationId>,
     /// The views that have ever been sent a rate limit other than 0.
     pub unpaused: BTreeSet<String>,
     /// Pairs of a relation and a view that reads it, oldest view first.

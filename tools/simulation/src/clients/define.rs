@@ -201,6 +201,7 @@ impl Session {
         tracing::info!("dropping {name}");
         let before = self.world.audit().latest().expect("a commit").commit.epoch;
         self.world.audit().ledger.drops_awaited += usize::from(!is_cancel);
+        self.world.audit().ledger.cancelled.extend(is_cancel.then_some(id));
         let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await;
 
         let mut audit = self.world.audit();
