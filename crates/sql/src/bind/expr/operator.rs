@@ -143,15 +143,23 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<Scalar> {
+        let mut is_safe_in_view = false;
         for (age, comparison, limit) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
             let in_seconds = (self.in_view || self.rebound.is_some()).then(|| as_interval_bound(age, limit)).flatten();
             let (age, limit) = in_seconds.as_ref().map_or((age, limit), |(age, limit)| (age, limit));
             if let Some((later, earlier)) = self.age_as_times(age, limit)? {
-                return self.compare(comparison, later, earlier);
+                let rewritten = self.compare(comparison, later, earlier)?;
+                if !self.is_as_written {
+                    return Ok(rewritten);
+                }
+                is_safe_in_view = !rewritten.can_fail();
+                break;
             }
         }
         let (left, right) = self.comparable(comparison, left, right)?;
-        Ok(self.compare_keys(left, comparison, right))
+        let test = self.compare_keys(left, comparison, right);
+        // A test that can't fail guards those that can, and must do so here too.
+        Ok(if is_safe_in_view { test.or_null() } else { test })
     }
 
     /// In a view, `now() - at` compares with a `limit` as `now() - limit` does with `at`, where only one side moves.
@@ -160,7 +168,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         let Some(moving) = times.iter().position(|time| self.is_of_clock(time)) else { return Ok(None) };
-        if self.is_as_written || limit.ty().is_some_and(|own| own != *ty) {
+        if limit.ty().is_some_and(|own| own != *ty) {
             return Ok(None);
         }
         let limit = self.convert(limit.clone(), *ty)?;
