@@ -45,6 +45,9 @@ const HAS_PHYSICAL_PLANS: u32 = 25;
 /// The first format that has owners.
 const HAS_OWNERS: u32 = 26;
 
+/// The first format whose release gives no relation a name that is too long.
+const BOUNDS_NAMES: u32 = 28;
+
 /// The formats whose releases compared `localtime - column` with an interval as if a time of day didn't wrap around.
 const MISPLANS_TIMES_OF_DAY: Range<u32> = 25..28;
 
@@ -67,7 +70,7 @@ impl Catalog {
     pub fn migrated(&self, format: u32) -> Option<Self> {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
-        let (unowned, shortened) = (self.unowned(format), self.shortened_names());
+        let (unowned, shortened) = (self.unowned(format), self.shortened_names(format));
         let misplanned = Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
@@ -97,7 +100,10 @@ impl Catalog {
     }
 
     /// New names for the relations whose own are too long for SQL to spell, as `SET SCHEMA` could once make them.
-    fn shortened_names(&self) -> Vec<Definition> {
+    fn shortened_names(&self, format: u32) -> Vec<Definition> {
+        if format >= BOUNDS_NAMES {
+            return Vec::new();
+        }
         let is_too_long =
             |it: &Relation| it.noun() != Noun::Function && name::split(&it.name).1.len() > name::MAX_BYTES;
         let found = self.iter().filter(|(_, it)| is_too_long(it));
