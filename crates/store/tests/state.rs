@@ -583,7 +583,11 @@ async fn a_commit_with_vital_rows_and_a_listing_stores_three_files() {
         state.append(id, Epoch(1), Block::pack(&sorted(&rows)));
     }
     let upload = checkpoint(&mut state).await;
-    let files = ["bucket/objects", "bucket/spares"].map(|it| folder.path().join(it).read_dir().unwrap().count());
+    let files = ["bucket/objects", "bucket/spares"].map(|it| {
+        // A slow upload is hedged, and its twin may still be writing the same file as `name#n`.
+        let names = folder.path().join(it).read_dir().unwrap().map(|file| file.unwrap().file_name());
+        BTreeSet::from_iter(names.map(|name| name.to_str().unwrap().split('#').next().unwrap().to_owned())).len()
+    });
     assert_eq!((files, upload.manifest.object.sequence), ([2, 1], 1));
     assert_eq!(committed(&reopen(folder.path(), 0), &upload).await.unwrap(), Model::from_iter(rows));
 }
