@@ -21,7 +21,6 @@ use async_trait::async_trait;
 use rustls::ClientConfig;
 use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, SqlState, Timeline};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::folder_at;
 use crate::format::{self, Document, tagged};
@@ -172,10 +171,15 @@ impl CommitLog {
 
     /// The same for an operator's command, which gives up in time, if the latest entry is `last`. Only a rebuild skips numbers.
     pub(crate) async fn append_for_a_command(&self, last: u64, entry: &Entry) -> Result<()> {
-        match timeout(COMMAND_TIMEOUT, self.append_encoded(last, entry.number, encode(entry))).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile")),
-            Err(_) => Err(unavailable("it has confirmed no write; run this again once it is sound")),
+        // The timer is made only if the log doesn't answer at once, as the simulation's operator has no runtime.
+        let given_up = async { tokio::time::sleep(COMMAND_TIMEOUT).await };
+        tokio::select! {
+            biased;
+            has_won = self.append_encoded(last, entry.number, encode(entry)) => match has_won {
+                true => Ok(()),
+                false => Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile")),
+            },
+            () = given_up => Err(unavailable("it has confirmed no write; run this again once it is sound")),
         }
     }
 
