@@ -415,11 +415,15 @@ def test_no_data_may_follow_an_end_marker(cluster, folder, before):
     assert cluster.value("SELECT count(*) FROM t") == 0
 
 
+def test_a_boolean_of_parquet_goes_into_text_as_by_a_cast(cluster, folder):
+    cluster.sql("CREATE TABLE t (v text)", f"COPY t FROM '{write(folder / 'a.parquet', {'v': pa.array([True])})}'")
+    assert cluster.sql("SELECT * FROM t") == [("true",)]
+
+
 @known_issue("some of Parquet's types go into text in another form than a cast gives, or not at all")
 @pytest.mark.parametrize(
     "values, text",
     [
-        (pa.array([True]), "true"),
         (pa.array([90], pa.duration("s")), "00:01:30"),
         (pa.array([b"\xff" * 16], pa.uuid()), str(uuid.UUID(bytes=b"\xff" * 16))),
     ],
