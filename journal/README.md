@@ -33,7 +33,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | --- | --- |
 | [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
-| [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
+| [shedding](shedding.md); [views that wait: lanes, a reservation, and one clock](progress.md) | making the youngest views trail under overload, and when they return |
 | [executor](executor.md) | one executor for each worker, in place of thread priorities |
 | [trials](trials.md) | admitting and shedding views by running them |
 | [margins](margins.md) | why shedding fed itself, and a deadline in reserve |
@@ -66,7 +66,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [generation-cost](generation-cost.md) | The cost of a generation |
 | [stragglers](stragglers.md) | Slow workers |
 | [fail-slow](fail-slow.md) | Workers that fail slowly |
-| [stored-plans](stored-plans.md) | Stored physical plans |
+| [stored-plans](stored-plans.md); [stored definitions: bound by reference, shown by probing](stored-definitions.md) | Stored physical plans |
 | [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |
 
@@ -101,7 +101,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [neighbours-of-a-change](neighbours-of-a-change.md) | windows that seek in all their changed partitions at once |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
-| [transactions](transactions.md) | Transactions of several writes |
+| [transactions](transactions.md); [what ties a copy to one history](history-markers.md) | Transactions of several writes |
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
 | [ordinary-sql](ordinary-sql.md) | calendars, the date in a view, recursion, functions and lesser types |
@@ -109,7 +109,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
 | [bulk-loads](bulk-loads.md) | `COPY` from Parquet and CSV on all workers, and attaching a topic afterwards |
-| [kafka-order](kafka-order.md) | The order between a topic's partitions |
+| [kafka-order](kafka-order.md); [what a gap in a compacted topic may have held](kafka-gaps.md) | The order between a topic's partitions |
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
 | [binary-formats](binary-formats.md) | Avro and Protobuf, by way of JSON |
@@ -139,7 +139,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
-| [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
+| [testers](testers.md); [independent tests of `586a21a3`](testers-of-586a21a3.md) | what independent testers found once those checks were quiet, and the leads that are left |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |

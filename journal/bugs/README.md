@@ -11,18 +11,24 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
 - [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
+- [A Kafka sink never sent again what its topic had lost](kafka-sink-missed-lost-messages.md)
+- [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
+- [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
+- [A Kafka sink that was created again deleted live rows for its readers](kafka-sink-deleted-live-rows.md)
+- [A Kafka sink whose worker was cut off sent a tombstone for a live key](cut-off-kafka-sink-sent-a-tombstone.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
-- [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
+- [A `DELETE` on a temporary table emptied the permanent one](swept-temporary-table.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
+- [A `TRUNCATE` took away the checks of earlier statements](truncate-dropped-checks.md)
 - [A `boolean` that was followed as text was `t`, where upstream's cast gives `true`](boolean-followed-as-text.md)
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
@@ -33,24 +39,33 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backup that took over ten minutes never ended](long-backup-never-ended.md)
 - [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
 - [A backup to a full disk never ended](backup-to-a-full-disk.md)
+- [A backup was confirmed, and could not be restored](confirmed-backups-were-broken.md)
+- [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
+- [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A bulk statement gave a false count](passed-on-bulk-count.md)
+- [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
+- [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
+- [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
+- [A connection that PostgreSQL ended was reported as a wrong option](broken-lookup-blamed-on-options.md)
+- [A connection to PostgreSQL that was cut while it opened was reported as a wrong option](connection-cut-while-it-opened.md)
+- [A coordinator founded a new cluster on an empty mount point](founded-on-a-mount-point.md)
 - [A coordinator on a crowded machine started 512 threads](coordinator-took-hundreds-of-threads.md)
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
-- [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
 - [A coordinator that restarted while its store was unmounted founded a new cluster](cluster-founded-on-a-mount-point.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
+- [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
-- [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
-- [A sink let a range or a composite round or cut its parts](rounded-in-a-part.md)
-- [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
-- [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
+- [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
+- [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
@@ -64,25 +79,39 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
 - [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
+- [A function's `RETURN` body took its arguments' collation](collation-in-a-return-body.md)
+- [A join never ended, and kept pausing merges](join-without-end.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
+- [A kept search missed spilled rows](search-missed-spilled-rows.md)
+- [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
+- [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
+- [A large backfill kept small views waiting](backfill-held-up-small-views.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
+- [A large value turned NULL unless its column was a known type of array](debezium-null-by-column-type.md)
 - [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
+- [A load entered `_temporary`, or took a folder's marker for a file](loads-took-the-wrong-files.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
+- [A message was read by another schema with the same id](schema-of-another-context.md)
+- [A new leader deleted objects that a worker was reading](new-leader-deleted-under-a-read.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
+- [A plain `CREATE USER` could read everything](new-user-read-everything.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
+- [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
 - [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
@@ -98,21 +127,26 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
+- [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
 - [A sink into a table that refers to itself was down after an update of a parent](sink-into-a-table-that-refers-to-itself.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink let a cascade take the receiver's data from rows that stayed](cascade-took-rows-that-stay.md)
-- [A sink let a type of another kind round or cut a value](rounded-by-a-type-of-another-kind.md)
+- [A sink let a range or a composite round or cut its parts](rounded-in-a-part.md)
 - [A sink let a time column round an interval](interval-rounded-by-a-time.md)
+- [A sink let a type of another kind round or cut a value](rounded-by-a-type-of-another-kind.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
+- [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
+- [A spill ran a statement after a later one](spill-reordered-statements.md)
+- [A stale read trusted a replacement's key for the old query's rows](stale-read-trusted-a-new-key.md)
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
@@ -120,6 +154,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
+- [A stream that the network delayed fenced its successor](delayed-stream.md)
+- [A string that failed had removed rows](failed-string-left-changes.md)
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
@@ -130,23 +166,29 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A subscription since an epoch at which its view trailed repeated changes](subscribed-since-a-trailing-epoch.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
+- [A table kept a copy from a history that its database had lost](copy-from-a-lost-history.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
 - [A table that was added during a transaction upstream got no changes, before PostgreSQL 15.13](added-during-a-transaction.md)
 - [A table went on from an offset in another history of its upstream](upstream-gone-back-in-time.md)
 - [A table's offset passed DDL that its rows didn't show](offset-past-invisible-ddl.md)
+- [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
-- [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
-- [A stale read trusted a replacement's key for the old query's rows](stale-read-trusted-a-new-key.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
+- [A user with only `INSERT` could overwrite any row](insert-right-replaced-rows.md)
+- [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
+- [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
+- [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
+- [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
 - [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
+- [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
@@ -154,46 +196,73 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
+- [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker with another key took a database's tables down, also after it had left](password-replaced-under-another-key.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
+- [After `ADD COLUMN`, a dump gave aliases and whole rows other columns](dump-after-add-column.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
+- [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
+- [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
+- [An export misreported its outcome](export-outcomes.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
+- [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
+- [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
+- [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
+- [Another `start_at` doubled the rows of an attached table without a key](kafka-start-doubled-rows.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
+- [Anyone who could create a view could read any table in `public`](view-read-what-its-owner-could-not.md)
+- [Avro and Protobuf values changed on their way through JSON](binary-values-through-json.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
 - [Backups that built on a damaged object succeeded, and couldn't be restored](backup-on-a-damaged-one.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
+- [Beyond loopback, anyone on a private network was an admin](open-cluster-beyond-loopback.md)
 - [Broadcast joins and range joins held all the rows that a batch of keys matched](joins-held-all-matches.md)
 - [Broadcast joins' rescans took a busy cluster's reserve](rescans-took-the-reserve.md)
+- [Case that was changed before a followed table was named escaped its guard](case-before-the-followed-table.md)
 - [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
+- [Chaos blamed the subscriber of a view that trailed](chaos-blamed-a-trailing-views-subscriber.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
+- [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
+- [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Debezium's bytes in hex were read as base 64](debezium-bytes-in-hex.md)
+- [Debezium's deletions removed the wrong rows](debezium-wrong-row-deleted.md)
 - [Debezium's times were read in the wrong units](debezium-units.md)
+- [Deleted rows stayed where nothing dated a gap](kafka-tombstones-unproven.md)
+- [Deletions that hung in a folder stopped all commits](hanging-deletions-stopped-commits.md)
+- [Dropping a followed table that was locked could fail a write upstream](publication-dropped-under-a-locked-table.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
+- [Dumps whose scripts failed, or left things out](dumps-that-failed-or-omitted.md)
+- [Each step of a recursion computed a volatile `WITH` query again](volatile-with-query-in-a-recursion.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
+- [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
+- [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
+- [Kafka tables of the first release kept its unsafe defaults](kafka-first-release-defaults.md)
+- [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
 - [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
+- [Many backfills took a worker to twice its memory](many-backfills-passed-memory.md)
 - [Many costly views, or one that waited for the store, held an epoch for any length of time](a-limit-for-each-costly-view.md)
 - [Many pipelines at once took a worker past its memory](pipelines-took-no-turn.md)
 - [Many readers made every view late, and slow ones stopped all backfills](readers-held-up-epochs.md)
@@ -201,6 +270,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Merges and backfills took the epochs' cores](background-work-shared-the-epochs-cores.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
@@ -208,12 +278,17 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
+- [One node that restarted with a newer binary stopped the running cluster](newer-node-upgraded-the-log.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
+- [One user could fill the catalog, or take nodes past their memory](one-user-used-up-the-leader.md)
+- [One user could take a group's grants, another's replacement, or a table's numbers](one-user-took-from-others.md)
+- [One view that was shed had every new view refused](shed-view-refused-new-ones.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
+- [Others could reach uncommitted and temporary rows](staging-tables-had-names.md)
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
@@ -223,7 +298,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
 - [Rows of an unlogged partition never arrived if it then passed through a tablespace that was dropped](move-out-of-a-dropped-tablespace.md)
+- [Rows still came after a `REVOKE`](rows-after-revoke.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
+- [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
+- [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)
+- [Serializable strings had torn reads and write skew](strings-were-not-isolated.md)
 - [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
@@ -236,36 +315,35 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
-- [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
-- [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
-- [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
-- [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
-- [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
-- [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
-- [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)
-- [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
-- [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
-- [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
-- [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
-- [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
+- [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
-- [Case that was changed before a followed table was named escaped its guard](case-before-the-followed-table.md)
-- [`IS NULL` of a followed composite value ignored its fields](null-test-of-a-composite.md)
+- [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
+- [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
+- [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
+- [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
+- [The drill with sources failed once, and its log was lost](a-drill-that-failed-once.md)
 - [The ledger refused reads that fitted](ledger-charged-too-much.md)
+- [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
+- [The mark of a known issue excused any failure](known-issues-excused-anything.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
+- [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [Three more corners of types and zones differed from PostgreSQL](names-in-lists-and-zones-after-a-colon.md)
+- [Totals silently lacked the rejected messages of a table without a key](kafka-keyless-rejects.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
+- [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
+- [Values changed on their way from Parquet into a column](parquet-values-printed-and-parsed.md)
+- [Values leaked through a reject's error, `ADD COLUMN` and `EXPLAIN`](values-leaked-past-grants.md)
 - [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)
 - [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
 - [Views that fitted at a fast moment overloaded the cluster afterwards](views-admitted-at-a-fast-moment.md)
@@ -274,29 +352,32 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
+- [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
+- [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
+- [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
+- [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
+- [`FROM` was dropped after a column named `leading`, `trailing` or `both`](from-dropped-after-a-word-of-trim.md)
+- [`IF NOT EXISTS` didn't wait in a block with another change](if-not-exists-in-a-block.md)
+- [`IS NULL` of a followed composite value ignored its fields](null-test-of-a-composite.md)
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
+- [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
+- [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
+- [`lag_seconds` was lower than the age of a missing row](lag-that-was-too-low.md)
+- [`rebuild-log` and `restore` refused the certificates of `deploy/`](commands-refused-the-nodes-certificates.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
+- [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
+- [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
-- [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
-- [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
-- [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
-- [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
-- [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
-- [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
-- [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
-- [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
-- [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
-- [A connection that PostgreSQL ended was reported as a wrong option](broken-lookup-blamed-on-options.md)

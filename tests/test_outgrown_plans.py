@@ -1,0 +1,59 @@
+"""A view stays cheap when its data outgrows what its plan was chosen for."""
+
+import os
+import time
+
+import pytest
+
+from harness import known_issue, shows_bug
+
+pytestmark = pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="set LONG_DRILLS")
+
+
+@pytest.mark.parametrize("broadcasts", ["never", pytest.param("auto", marks=known_issue("the broadcast stays", False))])
+def test_a_range_join_stays_fresh_when_history_is_loaded_into_its_small_side(launch, broadcasts):
+    cluster = launch(workers=1, threads=1, memory="256MiB")
+    rates = "INSERT INTO rates SELECT c, p * 10, p * 10 + 9, p FROM generate_series(0, 4) c, generate_series({}, {}) p"
+    before = cluster.sql(
+        "CREATE TABLE orders (id int PRIMARY KEY, currency int, at int, amount int)",
+        "CREATE TABLE rates (currency int, since int, until int, rate int, PRIMARY KEY (currency, since))",
+        "INSERT INTO orders SELECT i, i % 5, i % 197, i % 100 FROM generate_series(1, 300000) i",
+        rates.format(0, 19),
+        f"SET broadcast_joins = {broadcasts}",
+        """CREATE MATERIALIZED VIEW priced AS SELECT o.currency, sum(amount * rate)
+        FROM orders o JOIN rates r ON r.currency = o.currency AND o.at BETWEEN r.since AND r.until GROUP BY 1""",
+        "SELECT * FROM priced ORDER BY 1",
+    )
+    cluster.sql(rates.format(-50_000, -1))
+    with shows_bug("57014"):
+        assert cluster.sql("SET statement_timeout = '30s'", "SELECT * FROM priced ORDER BY 1") == before
+
+
+@pytest.mark.parametrize("is_empty", [True, pytest.param(False, marks=known_issue("it reads the group", False))])
+def test_an_insert_costs_the_same_once_its_group_has_grown(launch, is_empty):
+    """The view is created on an empty table, or on small groups."""
+    cluster = launch(workers=1, threads=1, memory="256MiB")
+    steps = [
+        "INSERT INTO t SELECT i, i % 200, i % 997 FROM generate_series(1, 20000) i",
+        "CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE x > 3 * (SELECT avg(x) FROM t z WHERE z.g = t.g)",
+    ]
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, g int, x int)", *(reversed(steps) if is_empty else steps))
+
+    def spent_s():
+        time.sleep(3)  # The figure is gathered now and then.
+        return cluster.value("SELECT cpu_seconds FROM seamline.views")
+
+    def cost_of_ten_inserts_s(first):
+        before = spent_s()
+        for id in range(first, first + 10):
+            assert cluster.sql(f"INSERT INTO t VALUES (-{id}, 0, 1)", "SELECT * FROM v") == []
+        return spent_s() - before
+
+    small = cost_of_ten_inserts_s(1)
+    for start in range(100_000, 1_600_000, 100_000):
+        cluster.sql(
+            f"INSERT INTO t SELECT i, 0, i % 997 FROM generate_series({start}, {start + 99_999}) i", "SELECT * FROM v"
+        )
+    large = cost_of_ten_inserts_s(100)
+    with shows_bug():
+        assert large < 0.1 + 10 * small
