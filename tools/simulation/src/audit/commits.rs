@@ -298,7 +298,7 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
         // A cancel fails an unfinished view that others have been created on.
         let was_cancelled = cancelled.contains(&id)
             && (!was_ready || may_restart || has_been_failed())
-            && relation.failure().is_some_and(|error| error.message.contains("its creation was cancelled"));
+            && relation.failure().is_some_and(|reason| reason.contains("its creation was cancelled"));
         let has_cause = was_cancelled
             || is_too_costly(&view.state) && view.index.is_none()
             || relation.upstream().iter().any(upstream_has_failed);
