@@ -314,7 +314,9 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
         let has_shadows = |at: &Committed| at.catalog.shadows().any(|(.., it)| is_awaited(it.cause));
         let may_be_waiting = !was_due || has_shadows(last) || has_shadows(next) || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
-        Mark::ViewFailed.hit_if(has_failed(view));
+        // Counted where it begins, and not if a client has asked for it.
+        Mark::ViewFailed
+            .hit_if(has_failed(view) && !was_cancelled && !relation.upstream().iter().any(upstream_has_failed));
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };
