@@ -66,7 +66,7 @@ async fn with_source(
     let down = |reason: &str| format!("the source is down, and will be tried until it is up: {reason}");
     match bounds {
         Ok(bounds) if bounds.starts.is_empty() => notices.push(down("its topic does not exist")),
-        Ok(bounds) if settings.is_partial && has_rows => settings.accept_loss(bounds),
+        Ok(bounds) if settings.is_partial && has_rows => settings.accept_loss(bounds.starts, bounds.ends),
         Ok(bounds) => settings.starts = bounds.starts,
         Err(error) => notices.push(down(&error.message)),
     }
@@ -169,7 +169,7 @@ pub async fn alter(
     }
     // A table that begins anew has lost no tombstone yet.
     if let Some(bounds) = accepted.filter(|_| old.attached.is_some() || new.refreshes == old.refreshes) {
-        settings.accept_loss(bounds);
+        settings.accept_loss(bounds.starts, bounds.ends);
     }
     new.settings = vault.seal(&settings, has_secrets)?;
     Ok(Altered { command: Command::AlterSource { table: id, old, new, slot: None }, notices })

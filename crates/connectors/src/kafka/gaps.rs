@@ -6,23 +6,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use serde::{Deserialize, Serialize};
-
-use super::reject::RowKey;
+use super::row_key::RowKey;
 use super::share;
 use super::stamps::{BYTES_PER_KEY, Stamp};
 
 /// How a reject's reason begins if the message is suspect. It stays so when it is decoded again.
 pub const BEHIND_GAP: &str = "behind a gap in the topic: ";
-
-/// The last run of a partition's offsets that may have had messages.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Gap {
-    /// The offset behind it.
-    pub end: u64,
-    /// Where the partition ended after the gap was found, once the brokers have told.
-    pub suspect_until: Option<u64>,
-}
 
 /// The keys that have had a message since their partition's last gap.
 #[derive(Default)]

@@ -18,7 +18,6 @@ use seamline_core::{Error, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::format::History;
-use super::gaps::Gap;
 use super::message::Message;
 use super::moment::{Moment, Uptime};
 use super::packed::{Packed, Unpacked};
@@ -28,6 +27,15 @@ use super::packed::{Packed, Unpacked};
 pub struct LeaderEpoch {
     pub epoch: u32,
     pub offset: u64,
+}
+
+/// The last run of a partition's offsets that may have had messages.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Gap {
+    /// The offset behind it.
+    pub end: u64,
+    /// Where the partition ended after the gap was found, once the brokers have told.
+    pub suspect_until: Option<u64>,
 }
 
 /// How far a partition has been read. All but `last` is stored in the offset's history token, as JSON.

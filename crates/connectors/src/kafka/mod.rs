@@ -31,6 +31,7 @@ mod reader;
 mod registry;
 mod reject;
 mod rejects;
+mod row_key;
 mod session;
 mod settings;
 mod share;

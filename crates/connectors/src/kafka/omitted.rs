@@ -20,7 +20,8 @@ use seamline_sql::Type;
 use super::format::{
     Expectation, NullArrays, Reason, VALUE_HEADER_BYTES, may_be_toasted, null_array, omission, undeclared_null_array,
 };
-use super::reject::{Reject, RowKey, row_keys};
+use super::reject::Reject;
+use super::row_key::{RowKey, row_keys};
 
 const CONCURRENT_READS: usize = 32;
 /// The keys of one read, if they have one column. With more, a read would look up every combination of their values.

@@ -16,8 +16,7 @@ use seamline_core::Result;
 use seamline_core::catalog::Relation;
 
 use super::brokers::{Brokers, Offsets};
-use super::gaps::Gap;
-use super::history_token::{LastRead, LastReads, LeaderEpoch};
+use super::history_token::{Gap, LastRead, LastReads, LeaderEpoch};
 use super::moment::Moment;
 use super::settings::Start;
 use super::{stop, tombstones};

@@ -8,7 +8,6 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
-use arrow::row::{RowConverter, Rows, SortField};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Read, Snapshot};
@@ -18,20 +17,15 @@ use seamline_core::source::SINCE_UPGRADE;
 use seamline_core::write::{Put, Replay};
 use seamline_core::{RelationId, Result};
 
+use super::row_key::RowKey;
 use super::settings::{Settings, partition_of};
-use super::stamps::Stamp;
+use super::stamps::{Place, Stamp};
 use super::{share, stop};
 use crate::job::Job;
 use crate::rows::shortened;
 
 /// What stands for `row_is_known` in the reason, where a table lacks that column.
 const OF_KNOWN_ROW: &str = "for a known row: ";
-
-/// A message's partition and offset.
-pub type Place = (i32, u64);
-
-/// A row's primary key, as bytes that are equal if the keys are. It is never stored.
-pub type RowKey = Box<[u8]>;
 
 #[derive(Default)]
 pub struct Reject {
@@ -71,13 +65,6 @@ impl Reject {
         let &Self { place, timestamp_ms, lsn, gap, .. } = self;
         Some((self.row_key.as_deref()?, Stamp { place, timestamp_ms, lsn, gap }))
     }
-}
-
-/// The [`RowKey`] of each row, given all columns and the indices of the key's.
-pub fn row_keys(columns: &[ArrayRef], key: &[usize]) -> Result<Rows> {
-    let columns = Vec::from_iter(key.iter().map(|&column| columns[column].clone()));
-    let converter = RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
-    Ok(converter.convert_columns(&columns)?)
 }
 
 /// Reads and writes the rows of one rejects table.

@@ -22,9 +22,10 @@ use super::decode::Decoded;
 use super::format::{IN_KEY_CHANGE, stored_in_doubt};
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Incomplete, Replaced};
-use super::reject::{Place, Reject, RejectsTable, RowKey, row_keys};
+use super::reject::{Reject, RejectsTable};
+use super::row_key::{RowKey, row_keys};
 use super::share;
-use super::stamps::{Arrival, Stamp, Stamps};
+use super::stamps::{Arrival, Place, Stamp, Stamps};
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.

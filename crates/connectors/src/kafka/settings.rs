@@ -6,7 +6,6 @@ use rdkafka::ClientConfig;
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use super::brokers::Bounds;
 use super::format::{Declarations, Format, Serialization};
 use super::registry::Registry;
 use crate::options::{Options, invalid};
@@ -171,7 +170,7 @@ impl Settings {
     }
 
     /// Accepts the loss of what has been removed from partitions that have these bounds.
-    pub fn accept_loss(&mut self, Bounds { starts, ends }: Bounds) {
+    pub fn accept_loss(&mut self, starts: BTreeMap<i32, u64>, ends: BTreeMap<i32, u64>) {
         (self.starts, self.loss_accepted_until) = (starts, ends);
         self.loss_accepted_at_ms = chrono::Utc::now().timestamp_millis();
     }

@@ -21,13 +21,16 @@ use seamline_core::Result;
 use seamline_core::write::Put;
 
 use super::history_token::LastReads;
-use super::reject::{Place, RowKey};
+use super::row_key::RowKey;
 use super::share;
 use super::stamps_table::{Latest, StampsTable};
 use crate::job::Job;
 
 /// About what a key takes in a hash table that is half full, besides its own bytes.
 pub const BYTES_PER_KEY: usize = 80;
+
+/// A message's partition and offset.
+pub type Place = (i32, u64);
 
 /// What decides between two messages of one key.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -14,7 +14,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, RelationId, Result};
 
-use super::reject::row_keys;
+use super::row_key::row_keys;
 
 const KEYS_PER_READ: usize = 8192;
 const CONCURRENT_READS: usize = 4;
@@ -39,7 +39,7 @@ impl Latest {
 
 pub struct StampsTable {
     id: RelationId,
-    /// Turns [row keys](super::reject::RowKey) back into their columns.
+    /// Turns [row keys](super::row_key::RowKey) back into their columns.
     converter: RowConverter,
     /// Whether it has the column `lsn`, which those from before format 28 lack.
     pub has_lsn: bool,
