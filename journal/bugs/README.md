@@ -321,6 +321,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
+- [The closing recipe left rows out](closing-recipe.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
