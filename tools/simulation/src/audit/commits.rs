@@ -294,14 +294,13 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
             "{} is no longer ready",
             relation.name
         );
-        let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
+        let upstream_has_failed =
+            relation.upstream().iter().any(|&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed));
         // A cancel fails an unfinished view that others have been created on.
         let was_cancelled = cancelled.contains(&id)
             && (!was_ready || may_restart || has_been_failed())
             && relation.failure().is_some_and(|reason| reason.contains("its creation was cancelled"));
-        let has_cause = was_cancelled
-            || is_too_costly(&view.state) && view.index.is_none()
-            || relation.upstream().iter().any(upstream_has_failed);
+        let has_cause = was_cancelled || is_too_costly(&view.state) && view.index.is_none() || upstream_has_failed;
         assert!(!has_failed(view) || has_cause, "{} fails without cause: {:?}", relation.name, view.state);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
@@ -315,8 +314,7 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
         let may_be_waiting = !was_due || has_shadows(last) || has_shadows(next) || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         // Counted where it begins, and not if a client has asked for it.
-        Mark::ViewFailed
-            .hit_if(has_failed(view) && !was_cancelled && !relation.upstream().iter().any(upstream_has_failed));
+        Mark::ViewFailed.hit_if(has_failed(view) && !was_cancelled && !upstream_has_failed);
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };
