@@ -155,14 +155,16 @@ def test_a_return_to_a_history_that_a_restore_had_abandoned_is_noticed(cluster, 
         upstream.administer("CHECKPOINT")
         upstream.crash()
         subprocess.run(["cp", "-a", data, abandoned], check=True)
+    # The restart for the snapshot has cost a copy too, if it came before the first marker was read.
+    copies = len(cluster.logged("has been copied again"))
     cluster.start()
-    until(lambda: cluster.logged("has been copied again"), "the first restore is noticed")
+    until(lambda: len(cluster.logged("has been copied again")) > copies, "the first restore is noticed")
     agree(cluster, upstream, "SELECT id FROM t")
     cluster.kill()
     cluster.start()
     upstream.sql(FILLER(60000))
     agree(cluster, upstream, "SELECT id FROM t")
-    assert len(cluster.logged("has been copied again")) == 1
+    assert len(cluster.logged("has been copied again")) == copies + 1
     cluster.kill()
     upstream.crash()
     shutil.rmtree(data)
