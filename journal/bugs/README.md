@@ -43,6 +43,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)

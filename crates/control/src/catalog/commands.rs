@@ -620,6 +620,9 @@ fn drop_named(catalog: &Catalog, names: Vec<String>, noun: Noun, if_exists: bool
     let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
     for name in names {
         match find(catalog, &name, noun) {
+            Ok(id) if catalog.get(id).is_some_and(|it| it.is_staging) => {
+                return Err(OBJECT_IN_USE.error(format!("\"{name}\" belongs to an open transaction; end that instead")));
+            }
             Ok(id) => drop(named.insert(id)),
             Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => {
                 notices.push(format!("{}, skipping", error.message));

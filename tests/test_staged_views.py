@@ -1,0 +1,16 @@
+"""A block builds a materialized view beside other changes, under a name that other sessions can see."""
+
+from harness import refused
+
+
+def test_a_view_that_a_block_has_yet_to_commit_cannot_be_dropped_by_name(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    with cluster.connect() as block:
+        for statement in "BEGIN", "CREATE TABLE beside (n int)", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t":
+            block.execute(statement)
+        staged = cluster.value("SELECT name FROM seamline.views")
+        with refused("55006", "open transaction"):
+            cluster.sql(f"DROP MATERIALIZED VIEW {staged} CASCADE")
+        block.execute("COMMIT")
+    assert cluster.sql("SELECT * FROM v") == [(1,)]
