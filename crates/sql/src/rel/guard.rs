@@ -14,7 +14,6 @@ use seamline_core::Result;
 
 use super::{JoinKind, Rel, Source, keep};
 use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar, Var};
-use crate::value::Type;
 
 /// Finds the guard of some columns within expressions.
 pub struct Reach<'a> {
@@ -106,14 +105,10 @@ impl Scalar {
 }
 
 impl Rel {
-    /// Whether some rows might make it fail. No row has a part in arithmetic on the clock, so that is simply tried.
+    /// Whether some rows might make it fail.
     #[recursive]
     pub fn can_fail(&self) -> bool {
-        let fails = |(_, value): &(Var, Scalar)| value.columns().is_empty() && value.constant().is_err();
-        let is_own = || {
-            self.scalars().into_iter().any(Scalar::can_fail)
-                && self.at_some_time().is_none_or(|it| it.iter().any(fails))
-        };
+        let is_own = || self.scalars().into_iter().any(Scalar::can_fail) && !self.works_at_any_time();
         self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
     }
 
@@ -147,22 +142,6 @@ impl Rel {
             Self::Window(_, windows) => windows.iter_mut().flat_map(|(_, call)| call.operands()).for_each(wrap),
             Self::Sort { order, .. } => order.iter_mut().for_each(|sort| wrap(&mut sort.key)),
             Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Recursion(_) => {}
-        }
-    }
-
-    /// If it reads only the clock, its columns at a time that is not far off.
-    fn at_some_time(&self) -> Option<Vec<(Var, Scalar)>> {
-        match self {
-            Self::Project(input, columns) => {
-                let (known, mut columns) = (input.at_some_time()?, columns.clone());
-                columns.iter_mut().for_each(|(_, value)| value.inline(&known));
-                Some(columns)
-            }
-            Self::Scan(Source::Clock, columns) => {
-                let time = Scalar::literal(Type::Text, "2030-01-01 00:00:00+00");
-                Some(columns.iter().map(|&(var, _)| (var, time.clone().cast(var.ty))).collect())
-            }
-            _ => None,
         }
     }
 

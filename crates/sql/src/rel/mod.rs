@@ -6,6 +6,7 @@
 
 mod as_of;
 mod clock;
+mod clock_errors;
 mod decorrelate;
 mod group_early;
 mod guard;

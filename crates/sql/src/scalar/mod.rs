@@ -492,10 +492,15 @@ impl Scalar {
 
     /// Whether some row might make it fail.
     pub fn can_fail(&self) -> bool {
+        !matches!(self.node, Node::Call(Function::OrNull, _))
+            && (self.can_fail_itself() || self.arguments().iter().any(Self::can_fail))
+    }
+
+    /// The same, given that its arguments don't.
+    pub fn can_fail_itself(&self) -> bool {
         use Function::*;
         let safe = match &self.node {
-            Node::Column(_) | Node::Literal(_) => true,
-            Node::Call(OrNull, _) => return false,
+            Node::Column(_) | Node::Literal(_) | Node::Call(OrNull, _) => true,
             Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
             Node::Call(Strings(self::Strings::Like), arguments) => {
                 arguments[1].as_literal().flatten().is_some_and(|pattern| !like::ends_in_escape(pattern))
@@ -540,7 +545,7 @@ impl Scalar {
                 )
             }
         };
-        !safe || self.arguments().iter().any(Self::can_fail)
+        !safe
     }
 
     /// The values of expressions of type `ty` that read no column, as one column.
