@@ -78,21 +78,25 @@ fn partitioned(view: &View, Outgrown { key, index_candidates, .. }: &Outgrown) -
 
 /// Drops the shadows that can no longer be taken over: their view has changed or gone, or what they read has.
 pub(crate) fn sweep(catalog: &Catalog) -> Vec<Definition> {
-    let (mut dropped, stand_ins) = (BTreeSet::new(), served(catalog).map(|new| stand_ins(catalog, new)));
+    let stand_ins = BTreeMap::from_iter(served(catalog).into_iter().map(|new| (new, stand_ins(catalog, new))));
+    let mut dropped = BTreeSet::new();
     for (id, relation, Shadow { of, cause }) in catalog.shadows() {
         let is_of = |view: &Arc<Relation>| view.is_ready() && view.evolution.version == relation.evolution.version;
-        let reads_rightly = !matches!(cause, Cause::Replacement(_))
-            || stand_ins.iter().flatten().any(|stand_ins| {
+        let reads_rightly = match cause {
+            Cause::Replacement(new) => stand_ins[&new].as_ref().is_some_and(|stand_ins| {
                 relation.upstream().iter().all(|input| !stand_ins.contains_key(input) && !dropped.contains(input))
-            });
+            }),
+            Cause::Backlog(_) | Cause::Outgrown => true,
+        };
         dropped.extend((!catalog.get(of).is_some_and(is_of) || !reads_rightly).then_some(id));
     }
     dropped.into_iter().rev().map(Definition::Drop).collect()
 }
 
-/// The replacement that has shadows on it, if any has.
-fn served(catalog: &Catalog) -> Option<RelationId> {
-    catalog.shadows().find_map(|(.., it)| if let Cause::Replacement(new) = it.cause { Some(new) } else { None })
+/// The replacements that have shadows on them.
+fn served(catalog: &Catalog) -> BTreeSet<RelationId> {
+    let causes = catalog.shadows().map(|(.., shadow)| shadow.cause);
+    causes.filter_map(|cause| if let Cause::Replacement(new) = cause { Some(new) } else { None }).collect()
 }
 
 /// What stands in for the view that `new` is to replace, and for its readers. Nothing does, unless `new` is ready.
@@ -117,16 +121,38 @@ fn fresh_readers(catalog: &Catalog, trailing: &BTreeSet<RelationId>, old: Relati
     readers
 }
 
-/// Builds the readers of a replaced view on its replacement, once that is ready; or refuses it, if one of them is refused.
-/// One replacement is served at a time, as two may have a reader in common.
+/// The next steps for some replacement that is ready. One waits for another only if the swap of either would change what the
+/// other has built.
 pub(crate) fn follow_replacement(catalog: &Catalog, trailing: &BTreeSet<RelationId>) -> Vec<Definition> {
-    let served = served(catalog);
-    let ready = catalog.iter().filter(|(id, it)| it.is_ready() && served.is_none_or(|served| served == *id));
-    let replacements =
-        ready.filter_map(|(new, it)| Some((new, fresh_readers(catalog, trailing, it.view()?.replaces?))));
-    let Some((new, readers)) = replacements.into_iter().find(|(_, readers)| !readers.is_empty()) else {
-        return Vec::new();
-    };
+    let (served, ready) = (served(catalog), catalog.iter().filter(|(_, it)| it.is_ready()));
+    let mut replacements = Vec::from_iter(ready.filter_map(|(new, it)| Some((new, it.view()?.replaces?))));
+    replacements.sort_by_key(|(new, _)| !served.contains(new));
+    let (mut all_swapped, mut all_needed) = (BTreeSet::new(), BTreeSet::new());
+    for (new, old) in replacements {
+        let readers = fresh_readers(catalog, trailing, old);
+        let swapped = BTreeSet::from_iter(readers.iter().copied().chain([old]));
+        let inputs = readers.iter().chain([&new]).filter_map(|&id| catalog.get(id)).flat_map(|it| it.upstream());
+        let needed = BTreeSet::from_iter(inputs.chain(swapped.iter().copied()));
+        let steps = if readers.is_empty() {
+            Vec::new()
+        } else if swapped.is_disjoint(&all_needed) && needed.is_disjoint(&all_swapped) {
+            all_swapped.extend(swapped);
+            all_needed.extend(needed);
+            build_readers(catalog, new, readers)
+        } else {
+            // It has shadows only if a reader of both has come since.
+            let own = catalog.shadows().filter(|(.., shadow)| shadow.cause == Cause::Replacement(new));
+            Vec::from_iter(own.map(|(id, ..)| id)).into_iter().rev().map(Definition::Drop).collect()
+        };
+        if !steps.is_empty() {
+            return steps;
+        }
+    }
+    Vec::new()
+}
+
+/// Builds the `readers` of a replaced view on its replacement; or refuses that, if one of them is refused.
+fn build_readers(catalog: &Catalog, new: RelationId, readers: Vec<RelationId>) -> Vec<Definition> {
     let mut stand_ins = stand_ins(catalog, new).expect("a ready replacement");
     let others = BTreeMap::from_iter(catalog.shadows().map(|(id, _, shadow)| (shadow.of, id)));
     let (mut definitions, mut ids) = (Vec::new(), (catalog.next_id().0..).map(RelationId));
