@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use postcard::ser_flavors::Flavor;
 use seamline_core::access::{Principal, Securable};
+use seamline_core::catalog::Relation;
 use seamline_core::catalog::name::{is_temporary, split};
 use seamline_core::{Catalog, Error, Result, SqlState};
 use serde::Serialize;
@@ -18,6 +19,8 @@ pub(super) const MAX_BYTES: usize = 256 << 20;
 const MIN_BYTES: usize = 4 << 20;
 /// The share of the limit that one role's temporary tables and settings may take, as a divisor. Neither needs any grant.
 const PERSONAL_SHARE: usize = 4;
+/// One role's definitions may take this many times the room that is left, so that it can't take all from the others.
+const OWN_PER_FREE: usize = 7;
 /// The share by which an admin's changes of roles and grants may pass the limit, as a divisor.
 const RESERVE_SHARE: usize = 16;
 /// About what a field takes in memory beyond its encoding: its full width, or its pointer and its allocation.
@@ -48,26 +51,40 @@ pub(super) fn with_reserve(limit: usize) -> usize {
     limit + limit / RESERVE_SHARE
 }
 
-/// Fails if a change takes some role's temporary tables and settings further past their share of `limit`.
-pub(super) fn check_personal(before: &Catalog, after: &Catalog, limit: usize) -> Result<()> {
-    let share = limit / PERSONAL_SHARE;
-    let mut excessive = personal_bytes(after).into_iter().filter(|(_, bytes)| *bytes > share);
-    let Some((role, _)) = excessive.find(|(role, bytes)| personal_bytes(before).get(role) < Some(bytes)) else {
+/// Fails if a change, which leaves the catalog with so many `bytes`, takes some role further past its shares of `limit`.
+pub(super) fn check_shares(before: &Catalog, after: &Catalog, bytes: usize, limit: usize) -> Result<()> {
+    let growing_past = |share: usize, counts: fn(&str) -> bool| {
+        let mut excessive = owned_bytes(after, counts).into_iter().filter(|(_, own)| *own > share);
+        excessive.find(|(role, own)| owned_bytes(before, counts).get(role) < Some(own)).map(|(role, _)| role)
+    };
+    let (personal, whole) = (limit / PERSONAL_SHARE, limit.saturating_sub(bytes) * OWN_PER_FREE);
+    let message = if let Some(role) = growing_past(personal, is_temporary) {
+        let mib = personal >> 20;
+        format!(
+            "the definitions of the temporary tables and the settings of role \"{role}\" would take more than {mib} MiB; drop some"
+        )
+    } else if bytes > whole
+        && let Some(role) = growing_past(whole, |_| true)
+    {
+        format!(
+            "the definitions of role \"{role}\" would leave others too little of the catalog; drop some, or give the workers more --memory"
+        )
+    } else {
         return Ok(());
     };
-    Err(SqlState::LIMIT_EXCEEDED.error(format!(
-        "the definitions of the temporary tables and the settings of role \"{role}\" would take more than {} MiB; drop some",
-        share >> 20
-    )))
+    Err(SqlState::LIMIT_EXCEEDED.error(message))
 }
 
-/// The bytes of each role's settings and temporary tables, with the comments and grants of those.
-fn personal_bytes(catalog: &Catalog) -> BTreeMap<Principal, usize> {
+/// The bytes of each role's settings, and of what it owns of the schemas that `count`, with the comments and grants of that.
+fn owned_bytes(catalog: &Catalog, counts: fn(&str) -> bool) -> BTreeMap<Principal, usize> {
     let mut bytes = BTreeMap::from_iter(catalog.settings().iter().map(|(role, all)| (role.clone(), of(all))));
-    for (id, table) in catalog.iter().filter(|(_, it)| is_temporary(split(&it.name).0)) {
-        let object = Securable::Relation(id);
+    let of_relation = |it: &Relation| of(it) - it.view().and_then(|view| view.physical.as_ref()).map_or(0, of);
+    let relations = catalog.iter().filter(|(_, it)| counts(split(&it.name).0));
+    let relations = relations.map(|(id, it)| (Securable::Relation(id), of_relation(it)));
+    let schemas = catalog.schemas().filter(|it| counts(it)).map(|it| (Securable::Schema(it.into()), of(&it)));
+    for (object, own) in relations.chain(schemas) {
         let (acl, comments) = (catalog.acl(&object), catalog.comments_on(&object).map(|it| of(&it)).sum::<usize>());
-        *bytes.entry(acl.owner.clone()).or_default() += of(table) + of(&acl) + comments;
+        *bytes.entry(acl.owner.clone()).or_default() += own + of(&(&object, &acl)) + comments;
     }
     bytes
 }

@@ -42,7 +42,7 @@ pub(super) fn check_command(
                 "drop some views or comments, or give the workers more",
             ));
         } else if !is_of_admin {
-            size::check_personal(catalog, &after, max_bytes)?;
+            size::check_shares(catalog, &after, bytes, max_bytes)?;
         }
     }
     check_integrity(&after)
