@@ -3,6 +3,7 @@
 mod cases;
 mod expiry;
 mod ingest;
+mod meanings;
 mod memory;
 mod plans;
 

@@ -84,7 +84,11 @@ impl Memory {
         Ok(())
     }
 
-    fn rows(&self, id: RelationId) -> Result<RecordBatch> {
+    pub fn set_rows(&mut self, table: RelationId, rows: RecordBatch) {
+        self.tables.insert(table, rows);
+    }
+
+    pub fn rows(&self, id: RelationId) -> Result<RecordBatch> {
         match self.catalog.get(id).unwrap().view() {
             Some(view) => self.compute(&view.plan),
             None => Ok(self.tables[&id].clone()),
