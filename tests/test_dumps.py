@@ -167,9 +167,11 @@ def test_a_dump_has_the_functions_and_the_sinks(original, copy, stack):
         'ALTER FUNCTION s."A b"(int) OWNER TO ana',
         'CREATE MATERIALIZED VIEW m AS SELECT n, s."A b"(n) AS sum FROM t',
         f"CREATE SINK mirror FROM t {receiver.source('sent')}",
+        "GRANT SELECT ON t TO ana",
     )
     script = dump(original)
     assert "CREATE SINK public.mirror FROM public.t" in script
     assert 'sink "mirror" is not created' in restore(copy, script)
     assert copy.sql("INSERT INTO t VALUES (1), (NULL)", "SELECT * FROM m ORDER BY n") == [(1, 54003), (None, None)]
     assert 'ALTER FUNCTION s."A b"(integer) OWNER TO ana' in dump(copy)
+    assert copy.value("SELECT has_table_privilege('ana', 't', 'SELECT')")

@@ -3,9 +3,13 @@
 import asyncio
 
 import asyncpg
+import pyarrow as pa
 import pytest
+from pyarrow import flight
 
 from harness import Upstream, refused, team, until
+from harness.dumps import dump, restore
+from test_security import basic
 
 
 @pytest.fixture
@@ -105,3 +109,105 @@ def test_a_former_admins_block_shows_no_more_of_the_system_views(cluster):
             ana.execute(f"SELECT * FROM {view}")
         ana.execute("ROLLBACK")
         assert "ALTER USER" not in str(ana.execute(f"SELECT * FROM {view}").fetchall())
+
+
+def build_on_a_plain_view(cluster):
+    ana = team.log_in(cluster, "ana")
+    ana.execute("CREATE VIEW ana.staged AS SELECT * FROM orders")
+    ana.execute("CREATE MATERIALIZED VIEW ana.mart AS SELECT * FROM ana.staged")
+    ana.execute("GRANT USAGE ON SCHEMA ana TO bob; GRANT SELECT ON ana.staged, ana.mart TO bob")
+
+
+def test_a_plain_view_beneath_a_materialized_one_stops_only_those_who_lack_the_right_too(cluster):
+    build_on_a_plain_view(cluster)
+    assert cluster.sql("REVOKE SELECT ON orders FROM analysts", "SELECT * FROM ana.mart") == [(1,)]
+    bob = team.log_in(cluster, "bob")
+    for statement in (
+        "SELECT * FROM ana.mart",
+        "SELECT * FROM ana.staged",
+        "CREATE MATERIALIZED VIEW bob.m AS SELECT * FROM ana.staged",
+    ):
+        with refused("42501"):
+            bob.execute(statement)
+
+
+def test_a_dump_restores_a_materialized_view_before_the_grants_that_it_needs(cluster, launch):
+    build_on_a_plain_view(cluster)
+    restore(copy := team.set_up(launch(workers=1)), dump(cluster))
+    copy.sql("INSERT INTO orders VALUES (2)")
+    assert team.log_in(copy, "bob").execute("SELECT * FROM ana.mart").fetchall() == [(2,)]
+
+
+SCHEMAS = """CREATE SCHEMA live; CREATE SCHEMA next; CREATE SCHEMA archive; CREATE TABLE live.other (id int);
+    CREATE TABLE live.t (id int); INSERT INTO live.t VALUES (7), (8);
+    GRANT USAGE ON SCHEMA live, next TO ana; GRANT SELECT, INSERT ON live.t TO ana"""
+#: Each with the schema that then has the table.
+RENAMES = {
+    "FLUSH": "live",
+    "ALTER SCHEMA live RENAME TO old": "old",
+    "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live": "old",
+    "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA archive RENAME TO live": "old",
+}
+
+
+@pytest.mark.parametrize("rename", RENAMES)
+def test_a_revoke_of_usage_ends_what_is_open_whatever_its_schema_is_called_by_then(cluster, rename):
+    cluster.sql(SCHEMAS)
+    cursor, block, schema = team.log_in(cluster, "ana"), team.log_in(cluster, "ana"), pa.schema([("id", pa.int32())])
+    cursor.execute("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM live.t")
+    block.execute("BEGIN READ ONLY; SELECT * FROM live.t")
+    options = flight.FlightCallOptions(headers=[(b"authorization", basic("ana", team.PASSWORD).encode())], timeout=60)
+    client = flight.connect(cluster.workers[0].flight)
+    writer, answers = client.do_put(flight.FlightDescriptor.for_path("live.t", "p"), schema, options)
+
+    def put(offset):
+        writer.write_with_metadata(pa.record_batch([[offset]], schema), b'{"offset": %d}' % offset)
+        if answers.read() is None:
+            writer.close()
+
+    put(1)
+    cluster.sql(rename)
+    reads = [(cursor, "FETCH 1 c"), (block, "SELECT * FROM live.t")]
+    assert all(session.execute(read).fetchall() for session, read in reads)
+    cluster.sql(f"REVOKE USAGE ON SCHEMA {RENAMES[rename]} FROM ana")
+    for session, read in reads:
+        with refused("42501"):
+            session.execute(read)
+    with pytest.raises(pa.ArrowException, match="permission denied for schema"):
+        put(2)
+
+
+def test_a_block_reads_on_when_its_table_moves_to_a_schema_that_it_may_not_use(cluster):
+    cluster.sql(SCHEMAS)
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN READ ONLY; SELECT * FROM live.t")
+    cluster.sql("ALTER TABLE live.t SET SCHEMA archive")
+    assert len(ana.execute("SELECT * FROM live.t").fetchall()) == 2
+
+
+def test_a_revoke_of_usage_fails_the_commit_of_a_block_that_has_written(cluster):
+    cluster.sql(SCHEMAS)
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN; INSERT INTO live.t VALUES (9)")
+    cluster.sql("REVOKE USAGE ON SCHEMA live FROM ana")
+    with refused("42501"):
+        ana.execute("COMMIT")
+    assert cluster.value("SELECT count(*) FROM live.t") == 2
+
+
+@pytest.mark.parametrize("grant", ["GRANT SELECT ON pay TO ana", "GRANT payroll TO ana", "GRANT reader TO analysts"])
+def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, grant):
+    def subscribe(user, since):
+        session = team.log_in(cluster, user)
+        session.execute(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay SINCE {since}")
+        return session.execute("FETCH 1 c").fetchone()
+
+    cluster.sql("CREATE ROLE payroll; GRANT SELECT ON pay TO payroll, bob")
+    cluster.sql("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay", "FETCH 1 c")
+    before = cluster.value("SELECT current_epoch()")
+    cluster.sql("DELETE FROM pay", grant)
+    after = cluster.value("SELECT current_epoch()")
+    with refused("72000", "without SINCE"):
+        subscribe("ana", before)
+    assert subscribe("ana", after)[0] >= after
+    assert subscribe("bob", before)[0] >= before

@@ -1,4 +1,4 @@
-"""The binary of the previous release, which `./test` builds, for the tests of upgrades."""
+"""The binaries of earlier releases, which `./test` builds, for the tests of upgrades."""
 
 import contextlib
 import os
@@ -9,16 +9,29 @@ import pytest
 from . import cluster
 
 
+def _binary(variable, commit):
+    if variable not in os.environ:
+        pytest.skip(f"set {variable} to the binary of {commit}")
+    return Path(os.environ[variable])
+
+
 def previous_binary():
     """Skips the test if there is none."""
-    if "SEAMLINE_PREVIOUS" not in os.environ:
-        pytest.skip("set SEAMLINE_PREVIOUS to the binary of 586a21a3")
-    return Path(os.environ["SEAMLINE_PREVIOUS"])
+    return _binary("SEAMLINE_PREVIOUS", "586a21a3")
 
 
 @contextlib.contextmanager
+def _running(binary):
+    with pytest.MonkeyPatch.context() as earlier:
+        earlier.setattr(cluster, "BINARY", binary)
+        yield
+
+
 def previous_release():
     """Clusters that start within the block, and commands that run there, are of that release."""
-    with pytest.MonkeyPatch.context() as earlier:
-        earlier.setattr(cluster, "BINARY", previous_binary())
-        yield
+    return _running(previous_binary())
+
+
+def first_release():
+    """The same, for the first of all."""
+    return _running(_binary("SEAMLINE_RELEASED", "0a942d44"))

@@ -257,7 +257,7 @@ impl Binding {
         let mut premises = Vec::from_iter(std::mem::take(&mut self.premises));
         premises.iter_mut().flat_map(Premise::relations_mut).for_each(&renumber);
         for (_, need) in &mut self.needs {
-            if let Need::Privileges(Securable::Relation(id), _) | Need::Control(id) = need {
+            if let Need::Privileges(Securable::Relation(id), _) | Need::Materialization(id) | Need::Control(id) = need {
                 renumber(id);
             }
         }

@@ -17,8 +17,10 @@ use crate::{Catalog, Error, RelationId, Result, SqlState};
 pub enum Need {
     /// This built-in role, or a higher one.
     Role(Role),
-    /// All of these privileges.
+    /// All of these privileges. On a relation, also `USAGE` of the schema that it is in by then.
     Privileges(Securable, Privileges),
+    /// What it takes to read a materialized view on this relation, as that view's owner.
+    Materialization(RelationId),
     /// The right to alter a relation.
     Control(RelationId),
     /// The right to add a relation to the schema with this name.
@@ -34,6 +36,12 @@ impl Need {
     /// `USAGE` of a schema.
     pub fn usage(schema: &str) -> Self {
         Self::Privileges(Securable::Schema(schema.into()), Privileges::USAGE)
+    }
+
+    /// The [`usage`](Self::usage) that it includes in this `catalog`, if any.
+    pub fn included_usage(&self, catalog: &Catalog) -> Option<Self> {
+        let (Self::Privileges(Securable::Relation(id), _) | Self::Materialization(id)) = self else { return None };
+        Some(split(&catalog.get(*id)?.name).0).filter(|schema| !is_temporary(schema)).map(Self::usage)
     }
 }
 
@@ -154,12 +162,14 @@ impl<'a> Rights<'a> {
                 let (needed, name, role) = (needed.name(), &self.principal, self.role.map_or("none", Role::name));
                 Err(denied(format!("permission denied: it takes the role {needed}, and \"{name}\" has {role}")))
             }
-            Need::Privileges(object, privileges) => {
-                self.require_privileges(object, *privileges)?;
-                match object {
-                    Securable::Relation(id) if privileges.contains(Privileges::SELECT) => self.require_beneath(*id),
-                    _ => Ok(()),
-                }
+            Need::Privileges(Securable::Relation(id), privileges) => {
+                self.require_access(*id, *privileges)?;
+                if privileges.contains(Privileges::SELECT) { self.require_beneath(*id) } else { Ok(()) }
+            }
+            Need::Privileges(object, privileges) => self.require_privileges(object, *privileges),
+            Need::Materialization(id) => {
+                self.require_access(*id, Privileges::SELECT)?;
+                self.require_all_the_way(*id, true)
             }
             Need::Control(id) => self.require_control(*id),
             Need::Creation(schema) if is_temporary(schema) => {
@@ -167,6 +177,20 @@ impl<'a> Rights<'a> {
             }
             Need::Creation(schema) => self.require_privileges(&Securable::Schema(schema.clone()), Privileges::CREATE),
         }
+    }
+
+    /// Whether its own privileges let it read a relation.
+    pub fn may_select(&self, id: RelationId) -> bool {
+        self.require_access(id, Privileges::SELECT).is_ok()
+    }
+
+    /// Fails unless it has these privileges on a relation, and may use that one's schema.
+    fn require_access(&self, id: RelationId, privileges: Privileges) -> Result<()> {
+        let schema = self.catalog.get(id).map(|it| split(&it.name).0);
+        if let Some(schema) = schema.filter(|schema| self.role.is_none() && !is_temporary(schema)) {
+            self.require(&Need::usage(schema))?;
+        }
+        self.require_privileges(&Securable::Relation(id), privileges)
     }
 
     pub(crate) fn require_privileges(&self, object: &Securable, privileges: Privileges) -> Result<()> {
@@ -181,30 +205,39 @@ impl<'a> Rights<'a> {
     /// A materialized view goes on following its upstream meanwhile, so it is whole once the right is back. Whoever may
     /// read that upstream itself learns nothing from the view, and is let through.
     pub fn require_beneath(&self, relation: RelationId) -> Result<()> {
-        let (mut pending, mut seen) = (vec![relation], BTreeSet::from([relation]));
-        while let Some(id) = pending.pop() {
-            let references = self.catalog.get(id).and_then(|it| it.sql()).into_iter().flat_map(|sql| &sql.references);
-            for read in references.filter(|it| !it.is_literal).map(|it| it.relation) {
-                self.require_through(id, read)?;
-                pending.extend(seen.insert(read).then_some(read));
+        self.require_all_the_way(relation, false)
+    }
+
+    /// The same, for a relation that may itself be read `by_materialized` views.
+    fn require_all_the_way(&self, relation: RelationId, by_materialized: bool) -> Result<()> {
+        let start = (relation, by_materialized);
+        let (mut pending, mut seen) = (vec![start], BTreeSet::from([start]));
+        while let Some((id, by_materialized)) = pending.pop() {
+            let Some(sql) = self.catalog.get(id).and_then(|it| it.sql()) else { continue };
+            let is_materialized = by_materialized || sql.is_materialized;
+            for read in sql.references.iter().filter(|it| !it.is_literal).map(|it| it.relation) {
+                self.require_through(id, read, is_materialized)?;
+                pending.extend(Some((read, is_materialized)).filter(|next| seen.insert(*next)));
             }
         }
         // An earlier release could be made to plan a view on a table that no reference leads to. Built-in roles read any.
+        let seen = BTreeSet::from_iter(seen.into_iter().map(|(id, _)| id));
         for &id in seen.iter().filter(|_| self.role.is_none()) {
             let planned = self.catalog.get(id).into_iter().flat_map(|view| view.upstream());
-            planned.filter(|read| !seen.contains(read)).try_for_each(|read| self.require_through(id, read))?;
+            planned.filter(|read| !seen.contains(read)).try_for_each(|read| self.require_through(id, read, true))?;
         }
         Ok(())
     }
 
-    /// Fails unless it may see what the view `id` makes of a relation that the view has `read`.
-    fn require_through(&self, id: RelationId, read: RelationId) -> Result<()> {
+    /// Fails unless it may see what the view `id` makes of a relation that the view has `read`. A plain view `is_materialized` as a
+    /// part of any materialized view above it.
+    fn require_through(&self, id: RelationId, read: RelationId, is_materialized: bool) -> Result<()> {
         let (view, read) = (self.catalog.get(id).expect("it reads something"), Securable::Relation(read));
         let owner = Self::of(self.catalog, self.catalog.acl(&Securable::Relation(id)).owner.clone());
         match owner.require_privileges(&read, Privileges::SELECT) {
-            Err(Error { message, .. }) if view.sql().is_some_and(|sql| sql.is_materialized) => {
+            Err(Error { message, .. }) if is_materialized => {
                 let reason =
-                    format!("{message} to \"{}\", who owns the materialized view {}", owner.principal, view.name);
+                    format!("{message} to \"{}\", who owns the {} {}", owner.principal, view.noun(), view.name);
                 self.require_privileges(&read, Privileges::SELECT).map_err(|_| denied(reason))
             }
             verdict => verdict,

@@ -1,5 +1,6 @@
 //! The life of a statement: it is parsed once, then described or planned any number of times.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -213,7 +214,11 @@ impl Parsed {
             statement = binder.statement(&self.syntax)?;
         }
         let mut binding = binder.binding.take();
-        let needs = binder.needs.take().into_iter().chain(binder.needs_to_see).chain(statement.need());
+        // A schema's name may come to mean another, while a cursor or a block goes on. So a need on a relation stands for its schema too.
+        let mut needs = binder.needs.take();
+        let included = BTreeSet::from_iter(needs.iter().filter_map(|need| need.included_usage(context.catalog)));
+        needs.retain(|need| !included.contains(need));
+        let needs = needs.into_iter().chain(binder.needs_to_see).chain(statement.need());
         binding.merge(Binding::to_client(context.actor, needs));
         Ok((statement, binding))
     }

@@ -5,6 +5,7 @@ mod alter;
 pub mod commands;
 mod decision;
 pub mod indexes;
+pub(crate) mod new_readers;
 mod roles;
 mod schemas;
 pub(crate) mod seeds;

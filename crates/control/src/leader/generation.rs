@@ -19,7 +19,7 @@ use seamline_core::{
 };
 
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes, seeds, shadows, size, validate};
+use crate::catalog::{commands, indexes, new_readers, seeds, shadows, size, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
@@ -453,6 +453,7 @@ impl LiveGeneration {
     }
 
     fn define(&mut self, mut definitions: Vec<Definition>) {
+        definitions.extend(new_readers::note(&self.catalog, &definitions, self.cadence.next_epoch()));
         while !definitions.is_empty() {
             for definition in &definitions {
                 self.catalog.apply(definition);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Catalog;
-use super::name::split;
+use super::name::{PUBLIC, qualify, split};
 use crate::access::{Acl, Principal, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
 use crate::{Error, RelationId, Result, SqlState};
@@ -94,7 +94,24 @@ impl Catalog {
         for gone in self.schemas().filter(|it| !later.has_schema(it)).map(|it| Securable::Schema(it.into())) {
             catalog.set_acl(&gone, &self.acl(&gone));
         }
+        for (schema, to) in self.schemas_renamed_in(later) {
+            Arc::make_mut(&mut catalog.schemas).insert(to.into());
+            for (id, member) in self.iter().filter(|(_, it)| split(&it.name).0 == schema) {
+                catalog.relation_mut(id).name = qualify(to, split(&member.name).1);
+            }
+        }
         catalog
+    }
+
+    /// Its schemas that have other names in a `later` catalog, with those. Schemas have no ids, so their relations tell.
+    fn schemas_renamed_in<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let mut homes = BTreeMap::<_, BTreeSet<_>>::new();
+        for (then, now) in self.iter().filter_map(|(id, then)| Some((then, later.get(id)?))) {
+            homes.entry(split(&then.name).0).or_default().extend(now.is_named().then(|| split(&now.name).0));
+        }
+        let whole =
+            homes.into_iter().filter(|(schema, now)| now.len() == 1 && *schema != PUBLIC && !now.contains(schema));
+        whole.filter_map(|(schema, mut now)| Some((schema, now.pop_first()?)))
     }
 
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).

@@ -4,11 +4,10 @@
 //! leader stores the result with its first commit.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
+use super::misplanned::may_be_misplanned;
 use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
-use crate::plan::Plan;
 use crate::source::Source;
 use crate::unread_fields::UnreadFields;
 use crate::{RelationId, semantics};
@@ -48,22 +47,6 @@ const HAS_OWNERS: u32 = 26;
 /// The first format whose release gives no relation a name that is too long.
 const BOUNDS_NAMES: u32 = 28;
 
-/// The formats whose releases compared `localtime - column` with an interval as if a time of day didn't wrap around.
-const MISPLANS_TIMES_OF_DAY: Range<u32> = 25..28;
-
-/// Whether the release that stored a `view` in this `format` may have given it a plan with other rows than its query has.
-fn may_be_misplanned(view: &View, format: u32) -> bool {
-    let may_use = |part: &str| view.physical.as_ref().is_none_or(|plan| plan.parts.contains(part));
-    MISPLANS_TIMES_OF_DAY.contains(&format)
-        && may_use("type Time")
-        && (may_use("function Calendar.Add") || may_use("function Calendar.Subtract"))
-        && reads_the_clock(&view.plan)
-}
-
-fn reads_the_clock(plan: &Plan) -> bool {
-    matches!(plan, Plan::Now) || plan.inputs().into_iter().any(reads_the_clock)
-}
-
 impl Catalog {
     /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
     /// can't go on from are queued again.
@@ -71,7 +54,8 @@ impl Catalog {
         let (steps, outdated) =
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let (unowned, shortened) = (self.unowned(format), self.shortened_names(format));
-        let misplanned = Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(it, format)).map(|(id, _)| id));
+        let misplanned =
+            Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(self, it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
         if steps.is_empty()
@@ -154,7 +138,7 @@ impl Catalog {
     fn outdated(&self, format: u32) -> BTreeSet<RelationId> {
         let has_changed = |view: &View| {
             format < HAS_PHYSICAL_PLANS
-                || may_be_misplanned(view, format)
+                || may_be_misplanned(self, view, format)
                 || view.physical.iter().flat_map(|plan| &plan.parts).any(|part| !semantics::is_current(part))
         };
         let running = || self.views().filter(|(_, view)| view.has_state());

@@ -7,6 +7,7 @@ mod access;
 mod alter;
 mod evolution;
 mod migrate;
+mod misplanned;
 pub mod name;
 mod physical;
 mod relation;
@@ -31,7 +32,7 @@ use crate::seed::Seed;
 use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
-use crate::{RelationId, Result, SqlState};
+use crate::{Epoch, RelationId, Result, SqlState};
 
 /// One change to the catalog, already checked against it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +110,8 @@ pub enum Definition {
     SetSerialCounter(RelationId, SerialCounter),
     /// Has a relation's changes kept for subscribers.
     Retain(RelationId, Retention),
+    /// Notes the epoch from which a user may read a relation that has a retention.
+    NoteReader(RelationId, String, Epoch),
     /// Replaces what a table's connector knows of its source.
     SetSourceSettings(RelationId, Secret),
     /// Gives a table's source the settings of a `REFRESH TABLE`, which outdates all that its connector has decided.
@@ -154,6 +157,9 @@ pub struct Catalog {
     next_id: RelationId,
     users: Arc<BTreeMap<String, User>>,
     retentions: Arc<BTreeMap<RelationId, Retention>>,
+    /// See [`Self::readable_from`].
+    #[serde(default)]
+    new_readers: Arc<BTreeMap<(RelationId, String), Epoch>>,
     serial_counters: Arc<BTreeMap<RelationId, SerialCounter>>,
     /// Those other than `public`.
     schemas: Arc<BTreeSet<String>>,
@@ -194,6 +200,7 @@ impl Default for Catalog {
             next_id: RelationId::FIRST_OF_USERS,
             users: Arc::default(),
             retentions: Arc::default(),
+            new_readers: Arc::default(),
             serial_counters: Arc::default(),
             schemas: Arc::default(),
             acls: Arc::default(),
@@ -363,6 +370,12 @@ impl Catalog {
         &self.retentions
     }
 
+    /// The epoch at which a user last gained the right to read a relation, if that had had subscribers by then.
+    pub fn readable_from(&self, id: RelationId, user: &Principal) -> Option<Epoch> {
+        let Principal::Named(name) = user else { return None };
+        self.new_readers.get(&(id, name.clone())).copied()
+    }
+
     /// The counter of a table's serial columns.
     pub fn serial_counter(&self, table: RelationId) -> SerialCounter {
         self.serial_counters.get(&table).copied().unwrap_or(SerialCounter { next: 1, restarts: 0 })
@@ -379,6 +392,7 @@ impl Catalog {
             Definition::Drop(id) => {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
+                Arc::make_mut(&mut self.new_readers).retain(|(read, _), _| read != id);
                 Arc::make_mut(&mut self.serial_counters).remove(id);
                 self.forget(|object| *object == Securable::Relation(*id));
             }
@@ -398,6 +412,11 @@ impl Catalog {
             Definition::SetComment(on, None) => _ = Arc::make_mut(&mut self.comments).remove(on),
             Definition::SetSerialCounter(id, counter) => {
                 Arc::make_mut(&mut self.serial_counters).insert(*id, *counter);
+            }
+            Definition::NoteReader(id, name, epoch) => {
+                let readers = Arc::make_mut(&mut self.new_readers);
+                readers.retain(|(_, name), _| self.users.contains_key(name));
+                readers.insert((*id, name.clone()), *epoch);
             }
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {

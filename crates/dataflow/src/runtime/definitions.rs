@@ -17,7 +17,11 @@ impl Dataflow {
         match *definition {
             // A subscriber resumes by name, and must not be given the changes of what was another relation, or column, then.
             Definition::Rename(id, _) | Definition::RenameColumn(id, ..) => self.state.end_history(rows_of(id)),
-            Definition::Measure(..) | Definition::Replan(..) | Definition::Rebind(..) | Definition::Retain(..) => {}
+            Definition::NoteReader(..)
+            | Definition::Measure(..)
+            | Definition::Replan(..)
+            | Definition::Rebind(..)
+            | Definition::Retain(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::SetColumns(id, ..) => {
                 // Its older changes are stored in the old layout.

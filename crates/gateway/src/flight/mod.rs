@@ -158,7 +158,7 @@ async fn resolve(cluster: &dyn Cluster, login: &Login, path: &[String]) -> Resul
     }
     let decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
     let (actor, id) = (login.clone().into(), decoder.target.table);
-    let mut to_insert = Binding::to_client(&actor, [Need::usage(schema), Need::on(id, Privileges::INSERT)]);
+    let mut to_insert = Binding::to_client(&actor, [Need::on(id, Privileges::INSERT)]);
     to_insert.check_rights(&catalog)?;
     to_insert.merge(Binding::to_insert(&actor, &catalog, id)?);
     Ok((decoder, producer.clone(), to_insert))

@@ -16,7 +16,6 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::access::Privileges;
 use seamline_core::catalog::Relation;
-use seamline_core::catalog::name::split;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Actor;
 use seamline_core::rights::Need;
@@ -89,21 +88,22 @@ impl Session {
 }
 
 impl Subscriber {
-    /// Fails if the client may have been told `since` with other columns than it is to get now.
+    /// Fails if the client may have been told `since` with other columns than it is to get now, or couldn't read the relation then.
     async fn check_resumable(&self, since: Epoch) -> Result<()> {
         let snapshot = self.cluster.snapshot().await?;
         let catalog = snapshot.catalog();
         let outdated_through = catalog.retentions().get(&self.relation).map(|held| held.outdated_through);
         let is_outdated = catalog.get(self.relation).is_some_and(|relation| relation.visible() != self.columns);
-        let message = format!(
-            "a subscriber of \"{}\" may have had other columns at epoch {since}; \
-             subscribe without SINCE, to start again from a snapshot",
-            self.bound.name
-        );
-        match since <= snapshot.epoch() && (is_outdated || Some(since) <= outdated_through) {
-            true => Err(SqlState::SNAPSHOT_TOO_OLD.error(message)),
-            false => Ok(()),
-        }
+        let (name, principal) = (&self.bound.name, self.actor.rights(catalog)?.principal);
+        let reason = match catalog.readable_from(self.relation, &principal) {
+            Some(first) if since < first => format!("\"{principal}\" may read \"{name}\" only from epoch {first} on"),
+            _ if since <= snapshot.epoch() && (is_outdated || Some(since) <= outdated_through) => {
+                format!("a subscriber of \"{name}\" may have had other columns at epoch {since}")
+            }
+            _ => return Ok(()),
+        };
+        Err(SqlState::SNAPSHOT_TOO_OLD
+            .error(format!("{reason}; subscribe without SINCE, to start again from a snapshot")))
     }
 
     /// The change feed from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
@@ -180,7 +180,6 @@ impl Subscriber {
         let catalog = snapshot.catalog();
         self.follow_replacement(catalog);
         let rights = self.actor.rights(catalog)?;
-        rights.require(&Need::usage(split(&self.bound.name).0))?;
         rights.require(&Need::on(self.relation, Privileges::SELECT))?;
         let Some(relation) = catalog.get(self.relation).filter(|relation| relation.name == self.bound.name) else {
             let message =

@@ -294,7 +294,7 @@ impl Binder<'_> {
         let definition = match foreign {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
             // `VERIFY` compares a view's values by their text.
-            Foreign::XML if matches!(to, Type::Text | Type::Varchar(_)) && self.rebound.is_none() => {
+            Foreign::XML if matches!(to, Type::Text | Type::Varchar(_)) && (self.in_view || self.rebound.is_none()) => {
                 return Err(foreign.refusal("a cast"));
             }
             Foreign::Char(_) | Foreign::ByteChar(_) if to == Type::Char => "a",

@@ -271,7 +271,7 @@ impl Binder<'_> {
                 self.note_followed(relation)?;
                 // What a plain view reads is checked whenever that is read.
                 if self.in_view || self.references.is_none() {
-                    self.need(Need::on(id, Privileges::SELECT));
+                    self.need(if self.in_view { Need::Materialization(id) } else { Need::on(id, Privileges::SELECT) });
                 }
                 let table = if let Kind::PlainView(sql) = &relation.kind {
                     self.expand(id, relation, sql)?

@@ -112,9 +112,10 @@ pub fn function_result(catalog: &Catalog, _: &[String]) -> Entries {
     function_part(catalog, |_, sql| Some(FunctionBody::parse(&sql.text).ok()?.returns_as_printed()))
 }
 
-/// By the rule that stands for a sink.
+/// By the rule that stands for a sink. As in PostgreSQL, it ends its own statement.
 pub fn rule_definition(catalog: &Catalog, _: &[String]) -> Entries {
-    let definition = |(oid, sink)| Some(entry(oid + 3, definition::sink_statement(sink, catalog, quote_qualified)?));
+    let definition =
+        |(oid, sink)| Some(entry(oid + 3, definition::sink_statement(sink, catalog, quote_qualified)? + ";"));
     of_kind(catalog, Noun::Sink).filter_map(definition).collect()
 }
 

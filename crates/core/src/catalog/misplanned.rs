@@ -1,0 +1,126 @@
+//! Which materialized views an earlier release may have planned wrongly, so that an upgrade plans and builds them again.
+//!
+//! A catalog's format says only which release stored it last: a view may be older. Each test errs towards building a view again.
+
+use std::collections::BTreeSet;
+
+use super::{Catalog, Noun, Relation, Sql, View};
+use crate::expr::Expr;
+use crate::plan::Plan;
+use crate::source::UpstreamTypes;
+
+/// How a followed column of `xml` has its type.
+const FOLLOWED_XML: &str = "upstream_other(142)";
+
+/// Whether a `view`, in a catalog that was stored in this `format`, may have a plan with other rows than its query has.
+pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> bool {
+    let suspect = || Suspect::new(catalog, view);
+    (format < 25 && ranks_by_a_subquery(&view.plan))
+        || ((25..28).contains(&format) && suspect().compares_times_of_day())
+        || (format < 29 && {
+            let it = suspect();
+            has_risky_clock(&view.plan)
+                || it.has_lost_a_from()
+                || it.casts_xml()
+                || it.orders_foreign_jsonb()
+                || it.orders_text_in_a_function()
+        })
+}
+
+/// A view, with all that its query names, however indirectly.
+struct Suspect<'a> {
+    view: &'a View,
+    named: Vec<&'a Relation>,
+}
+
+impl<'a> Suspect<'a> {
+    fn new(catalog: &'a Catalog, view: &'a View) -> Self {
+        let (mut pending, mut seen, mut named) = (vec![&view.sql], BTreeSet::new(), Vec::new());
+        while let Some(sql) = pending.pop() {
+            let unseen = sql.references.iter().filter(|it| seen.insert(it.relation));
+            for relation in unseen.filter_map(|it| catalog.get(it.relation)) {
+                pending.extend(relation.sql());
+                named.push(&**relation);
+            }
+        }
+        Self { view, named }
+    }
+
+    /// `localtime - column` was compared with an interval as if a time of day didn't wrap around.
+    fn compares_times_of_day(&self) -> bool {
+        self.may_use("type Time")
+            && (self.may_use("function Calendar.Add") || self.may_use("function Calendar.Subtract"))
+            && has(&self.view.plan, &|it| matches!(it, Plan::Now))
+    }
+
+    /// A `FROM` was dropped after any name that `trim` also uses.
+    fn has_lost_a_from(&self) -> bool {
+        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
+        inlined.chain([&self.view.sql]).any(|sql| {
+            let text = format!("_ {}", sql.text.to_ascii_lowercase());
+            let is_gap = |c: char| !c.is_alphanumeric() && c != '_' && c != '"';
+            let words = Vec::from_iter(text.split(is_gap).filter(|word| !word.is_empty()));
+            words
+                .windows(3)
+                .any(|it| matches!(it, [before, "leading" | "trailing" | "both", "from"] if *before != "trim"))
+        })
+    }
+
+    /// A cast of followed `xml` to text lacked the declaration that it has upstream.
+    fn casts_xml(&self) -> bool {
+        let mut columns = self.named.iter().flat_map(|it| &it.columns);
+        self.may_use("type Foreign") && columns.any(|it| it.sql_type.starts_with(FOLLOWED_XML))
+    }
+
+    /// `jsonb` was put in order by keys that have another order in upstream's encoding.
+    fn orders_foreign_jsonb(&self) -> bool {
+        self.may_use("type Jsonb") && self.followed().any(|it| it.has_other_encoding && !it.counts_bytes)
+    }
+
+    /// A `RETURN` body ordered its parameters in its arguments' collation, where upstream takes the default one.
+    fn orders_text_in_a_function(&self) -> bool {
+        let is_bound_at_creation = |sql: &Sql| sql.zone.is_some();
+        let is_text = |sql_type: &str| ["text", "char", "bpchar"].iter().any(|it| sql_type.starts_with(it));
+        let mut functions = self.named.iter().filter(|it| it.noun() == Noun::Function);
+        self.followed().any(|it| it.has_linguistic_default)
+            && functions.any(|function| {
+                function.sql().is_some_and(is_bound_at_creation)
+                    && function.columns.iter().any(|it| is_text(&it.sql_type))
+            })
+    }
+
+    fn followed(&self) -> impl Iterator<Item = &UpstreamTypes> {
+        self.named.iter().filter_map(|it| it.source.as_ref()).map(|source| &source.types)
+    }
+
+    fn may_use(&self, part: &str) -> bool {
+        self.view.physical.as_ref().is_none_or(|plan| plan.parts.contains(part))
+    }
+}
+
+/// Ties were broken by a column that only a comparison with `now()` or a subquery had added.
+fn ranks_by_a_subquery(plan: &Plan) -> bool {
+    has(plan, &|it| match it {
+        Plan::Window { input, .. } | Plan::TopN { input, .. } => has(input, &|it| matches!(it, Plan::Compare { .. })),
+        _ => false,
+    })
+}
+
+/// An expression of the clock that fails on some days was computed then too, though a `CASE` or an `OR` guarded it.
+fn has_risky_clock(plan: &Plan) -> bool {
+    const RISKS: [&str; 6] = ["Divide", "Remainder", "RoundedQuotient", "MakeDate", "MakeTimestamp", "Read"];
+    let calls = |expr: &Expr, names: &[&str]| {
+        let Expr::Call { code, .. } = expr else { return false };
+        String::from_utf8_lossy(code).split('"').any(|word| names.contains(&word))
+    };
+    let is_risky = |it: &Plan| {
+        it.upstream().is_empty()
+            && has(it, &|it| matches!(it, Plan::Now))
+            && it.expressions().into_iter().any(|expr| calls(expr, &RISKS))
+    };
+    has(plan, &is_risky)
+}
+
+fn has(plan: &Plan, test: &dyn Fn(&Plan) -> bool) -> bool {
+    test(plan) || plan.inputs().into_iter().any(|input| has(input, test))
+}
