@@ -217,14 +217,16 @@ def test_temporary_tables_are_their_sessions_own_and_end_with_it(cluster, oracle
         connection.execute("DISCARD ALL")
         assert connection.execute("SELECT * FROM t").fetchall() == [(1,)]
         connection.execute("CREATE TEMP TABLE again (a int)")
-    until(lambda: cluster.sql(RELATIONS) == [("kept",), ("t",)], "its tables are dropped")
+        stored = "SELECT name FROM seamline.storage ORDER BY 1"
+        assert len(cluster.sql(stored)) == 3
+    until(lambda: cluster.sql(stored) == [("kept",), ("t",)], "its tables are dropped")
 
     with contextlib.closing(cluster.connect()) as connection:
         connection.execute("CREATE TEMP TABLE orphan (a int)")
         cluster.kill()
     cluster.start()
     cluster.sql("FLUSH", "CREATE TEMP TABLE next (a int)")
-    until(lambda: cluster.sql(RELATIONS) == [("kept",), ("t",)], "a dead worker's tables are swept")
+    until(lambda: cluster.sql(stored) == [("kept",), ("t",)], "a dead worker's tables are swept")
 
 
 def test_updates_and_deletes_read_other_rows_as_in_postgres(cluster, oracle):
