@@ -298,3 +298,15 @@ def test_filtered_counts_share_an_index_only_where_groups_are_small(cluster):
     summed = "SELECT kind, sum(ms) FROM visits v JOIN names n ON n.id = v.{} WHERE ms > 30 GROUP BY 1"
     plan = lambda key: cluster.sql("SET broadcast_joins = never", f"EXPLAIN CREATE MATERIALIZED VIEW v AS {summed.format(key)}")
     assert "by_visitor" in str(plan("visitor")) and "by_page" not in str(plan("page"))
+
+
+def test_a_small_join_does_not_wait_for_a_backfill_that_builds_its_index(launch):
+    cluster = launch(workers=1, threads=2)
+    cluster.sql(
+        "CREATE TABLE big (n int PRIMARY KEY, k int); INSERT INTO big SELECT n, n % 10 FROM generate_series(1, 1000000) n",
+        *(f"CREATE TABLE {table} (id int PRIMARY KEY, k int)" for table in "ab"),
+        *(f"INSERT INTO {table} SELECT n, n FROM generate_series(1, 10) n" for table in "ab"),
+    )
+    cluster.create_view("dear", "SELECT a.id, max(md5(repeat(n::text, 20000))) FROM big JOIN a USING (k) GROUP BY 1")
+    cluster.sql("CREATE MATERIALIZED VIEW small AS SELECT a.id FROM a JOIN b USING (k)")
+    assert cluster.view("dear").state == "backfilling"

@@ -182,3 +182,13 @@ def test_a_join_with_groups_fails_as_its_query_does_for_a_group_without_a_match(
             cluster.sql(read)
     assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
     assert cluster.sql("DELETE FROM b WHERE k = 2", "SELECT * FROM v") == [(1, 10)]
+
+
+def test_the_planners_sample_refuses_no_view_that_fits(launch):
+    cluster = launch(workers=1)
+    cluster.sql(
+        "CREATE TABLE big (n int PRIMARY KEY, k int); INSERT INTO big SELECT n, 1 FROM generate_series(10000, 19999) n",
+        "CREATE TABLE a (k int); INSERT INTO a VALUES (1)",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM big JOIN a USING (k) WHERE md5(repeat(n::text, 10000)) < 'g'",
+    )
+    assert cluster.value("SELECT * FROM v") == 10_000

@@ -70,3 +70,12 @@ def test_an_upgrade_plans_such_a_view_again_and_keeps_the_others(launch):
     patiently(cluster.sql, "DELETE FROM renamed WHERE id IN (1, 4)", "INSERT INTO renamed VALUES (7, '03:00')")
     assert (first_answer("running"), first_answer("above")) == ([2, 7], [20, 70])
     assert not cluster.sql("VERIFY MATERIALIZED VIEW running")
+
+
+@pytest.mark.parametrize("type", ["date", "timestamp", "timestamptz"])
+def test_the_age_of_a_date_goes_by_a_midnight_that_its_zone_has(cluster, type):
+    """The clocks of Santiago skipped the midnight of that day."""
+    query = f"SELECT age(d)::text = age(current_date::{type.replace('date', 'timestamptz')}, d)::text FROM t"
+    made = f"CREATE TABLE t AS SELECT {type} '2022-09-11' AS d", f"CREATE MATERIALIZED VIEW v (same) AS {query}"
+    both = f"{query} UNION ALL SELECT * FROM v"
+    assert cluster.sql("SET TimeZone = 'America/Santiago'", *made, both) == [(True,), (True,)]

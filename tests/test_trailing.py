@@ -341,3 +341,21 @@ def test_a_stale_read_from_before_a_replacement_does_not_rely_on_the_new_querys_
     with contextlib.suppress(psycopg.errors.QueryCanceled):
         assert cluster.sql("SET allow_stale_reads = on", "SET statement_timeout = '3s'", "SELECT DISTINCT k FROM v").count((0,)) == 1
     cluster.sql("DROP MATERIALIZED VIEW v CASCADE")
+
+
+def test_a_connected_subscriber_outlasts_a_view_that_trails_for_longer_than_its_retention(cluster):
+    subscriber, connection = Subscriber("counted"), cluster.connect()
+    connection.execute("SET subscribe_retention = '10s'")
+    following = in_background(lambda: next(it for it in subscriber.follow(connection) if subscriber.copy == {(4,): 1}))
+    until(lambda: subscriber.epoch, "it has its snapshot")
+    flood(cluster, 300_000)
+    cluster.sql("INSERT INTO ev VALUES (-3, 0, 0)")
+    until(lambda: cluster.view("counted").staleness_seconds > 20, "it has trailed for twice as long")
+    cluster.sql("DELETE FROM ev WHERE k = 7")
+    assert following.result(120)
+
+
+def test_a_stale_read_does_not_wait_after_a_column_is_renamed(cluster):
+    flood(cluster, 300_000)
+    cluster.sql("ALTER MATERIALIZED VIEW counted RENAME COLUMN count TO n")
+    assert cluster.sql("SET allow_stale_reads = on", "SET statement_timeout = '20s'", "SELECT n FROM counted") == [(2,)]

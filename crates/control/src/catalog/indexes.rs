@@ -51,7 +51,8 @@ pub fn choose(catalog: &Catalog, view: &View, index_candidate: &IndexCandidate) 
     }
 }
 
-/// Whether a queued view is to wait for an index that another is building at full speed, and so not build it too.
+/// Whether a queued view is to wait for an index that another is building at full speed, and so not build it too. That index
+/// is ready only with its whole view, so a small one is not worth the wait.
 pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
     let is_coming = |index_candidate: &IndexCandidate| {
         let is_moving = |other: &View| match other.state {
@@ -65,8 +66,14 @@ pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &
         theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&index_candidate.index)))
             && matches!(choose(catalog, view, index_candidate), Supply::Own(_))
     };
-    view.rate_limit.is_none()
-        && view.index_candidates.iter().filter(|index_candidate| index_candidate.supply == Supply::Open).any(is_coming)
+    let is_wanted = |it: &&IndexCandidate| it.supply == Supply::Open && !view.small_inputs.contains(&it.index.on);
+    view.rate_limit.is_none() && view.index_candidates.iter().filter(is_wanted).any(is_coming)
+}
+
+/// Whether a view that wants this index might be made to [wait](awaits) for it.
+pub fn may_be_coming(catalog: &Catalog, index: &Index) -> bool {
+    let mut wanted = catalog.views().flat_map(|(_, view)| &view.index_candidates);
+    wanted.any(|it| it.index.on == index.on && matches!(it.supply, Supply::Open | Supply::Own(_)))
 }
 
 /// Whether others may come to read a view's own indexes. Those of a shadow on a replacement are on relations that will go,

@@ -21,6 +21,7 @@ pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> 
             let it = suspect();
             has_risky_clock(&view.plan)
                 || it.has_lost_a_from()
+                || it.takes_an_age_in_a_zone()
                 || it.casts_xml()
                 || it.orders_foreign_jsonb()
                 || it.orders_text_in_a_function()
@@ -50,6 +51,13 @@ impl<'a> Suspect<'a> {
     fn compares_times_of_day(&self) -> bool {
         self.may_use("type Time")
             && (self.may_use("function Calendar.Add") || self.may_use("function Calendar.Subtract"))
+            && has(&self.view.plan, &|it| matches!(it, Plan::Now))
+    }
+
+    /// The age of a date began at a midnight that its zone may have skipped.
+    fn takes_an_age_in_a_zone(&self) -> bool {
+        self.view.sql.zone.is_some()
+            && self.may_use("function Calendar.Age")
             && has(&self.view.plan, &|it| matches!(it, Plan::Now))
     }
 

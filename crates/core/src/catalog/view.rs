@@ -109,6 +109,9 @@ pub struct View {
     pub index_candidates: Vec<IndexCandidate>,
     /// Whether they may be met by anything but private copies, and whether it may have seeds.
     pub shares_indexes: bool,
+    /// Upstream relations that were so small at its creation that it waits for nobody's index on them.
+    #[serde(default)]
+    pub small_inputs: BTreeSet<RelationId>,
     /// The state of other views that it is being built from. That worker lists these too.
     pub seeds: Vec<Seed>,
     /// Where it keeps only the best rows of each group. That worker chooses these too.
@@ -149,6 +152,7 @@ impl View {
             index: None,
             index_candidates: Vec::new(),
             shares_indexes: true,
+            small_inputs: BTreeSet::new(),
             seeds: Vec::new(),
             truncations: Vec::new(),
             physical: None,

@@ -122,7 +122,9 @@ impl Session {
             let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());
             let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
 
-            let shape = |view: &Arc<Relation>| (view.evolution.version, view.columns.clone());
+            let shape = |view: &Arc<Relation>| {
+                (view.evolution.version, Vec::from_iter(view.columns.iter().map(|it| it.sql_type.clone())))
+            };
             if self.settings.allow_stale_reads()
                 && !self.transaction().reads_one_epoch()
                 && planned.statement.only_reads()

@@ -74,6 +74,13 @@ impl Snapshots {
         };
         choose_truncations(catalog, view, (&self.host, commit.members.len()), sample).await;
         find_hot_keys(catalog, view, &self.host.tuning, sample).await;
+        for IndexCandidate { index, .. } in &view.index_candidates {
+            if indexes::may_be_coming(catalog, index)
+                && sample(index.on, index.columns()).await.is_some_and(|it| it.relation_rows <= SAMPLE_ROWS as u64)
+            {
+                view.small_inputs.insert(index.on);
+            }
+        }
     }
 
     pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {

@@ -105,11 +105,14 @@ impl History {
         self.raise_floor(other.floor);
     }
 
-    /// Forgets what is older than `span`. A changelog segment stays until all of it is.
+    /// Forgets what is older than `span`. A changelog segment stays until all of it is. So does a period of trailing,
+    /// as subscribers are told nothing until its end.
     pub(crate) fn trim(&mut self, now: Uptime, span: Duration) {
         let commits = self.commits.iter().take_while(|(_, it)| it.at + span < now).map(|(&epoch, _)| epoch);
         let changelog_segments = self.changelog_segments.iter().filter(|it| it.at + span < now).map(|it| it.last);
-        self.raise_floor(commits.chain(changelog_segments).max().unwrap_or_default());
+        self.raise_floor(
+            commits.chain(changelog_segments).filter(|&it| !self.trailed_at(it)).max().unwrap_or_default(),
+        );
     }
 
     fn raise_floor(&mut self, floor: Epoch) {

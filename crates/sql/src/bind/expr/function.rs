@@ -236,7 +236,7 @@ impl Binder<'_> {
                 Ok(ones.reduce(|sum, one| compute(Arithmetic::Add, sum, one)).expect("an argument"))
             }
             ("age", [then @ Value::Typed(_)]) => {
-                let today = self.changing("current_date", Vec::new())?.cast(Type::Timestamp);
+                let today = self.changing("current_date", Vec::new())?;
                 self.resolve(name, vec![today.into(), then.clone()])
             }
             ("to_regclass" | "to_regtype" | "to_regnamespace", [written]) => {
