@@ -82,3 +82,12 @@ def test_a_function_with_return_compares_in_the_default_collation_or_not_at_all(
         with refused("0A000"):
             cluster.sql(f"SELECT {call} FROM t")
     agree(cluster, upstream, "SELECT quoted(s), in_c(s), equal(s), twice(s) < 'J' AS result, s < 'J' FROM t")
+
+
+def test_another_programs_logical_message_takes_no_memory(launch, upstream):
+    """The harness holds the worker's peak to its `--memory`."""
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    cluster = launch(workers=1, memory="256MiB")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    upstream.sql("SELECT pg_logical_emit_message(true, 'outbox', repeat('x', 400000000)); INSERT INTO t VALUES (1)")
+    agree(cluster, upstream, "SELECT * FROM t")

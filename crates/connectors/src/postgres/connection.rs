@@ -76,6 +76,8 @@ pub struct Connection {
 pub struct Reader {
     socket: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
+    /// How much of a logical message is yet to be discarded. Its content never matters, and may have a gigabyte.
+    bytes_to_skip: usize,
 }
 
 pub struct Writer(Box<dyn AsyncWrite + Send + Unpin>);
@@ -111,7 +113,8 @@ impl Connection {
 
     fn over(socket: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
         let (reader, writer) = tokio::io::split(socket);
-        Self { reader: Reader { socket: Box::new(reader), buffer: BytesMut::new() }, writer: Writer(Box::new(writer)) }
+        let reader = Reader { socket: Box::new(reader), buffer: BytesMut::new(), bytes_to_skip: 0 };
+        Self { reader, writer: Writer(Box::new(writer)) }
     }
 
     async fn log_in(&mut self, database: &Database, purpose: Purpose) -> Result<()> {
@@ -230,15 +233,22 @@ impl Reader {
 
     async fn next(&mut self) -> Result<(u8, Bytes)> {
         loop {
-            if let Some(header) = Header::parse(&self.buffer).map_err(broken)?
-                && self.buffer.len() > header.len() as usize
-            {
-                let mut body = self.buffer.split_to(1 + header.len() as usize).freeze();
-                body.advance(5);
-                return match header.tag() {
-                    backend::ERROR_RESPONSE_TAG => Err(upstream(wire::error(&body))),
-                    tag => Ok((tag, body)),
-                };
+            let skipped = self.bytes_to_skip.min(self.buffer.len());
+            self.buffer.advance(skipped);
+            self.bytes_to_skip -= skipped;
+            if let Some(header) = Header::parse(&self.buffer).map_err(broken)? {
+                let length = 1 + header.len() as usize;
+                if header.tag() == backend::COPY_DATA_TAG && wire::is_logical_message(&self.buffer[5..]) {
+                    self.bytes_to_skip = length;
+                    continue;
+                } else if self.buffer.len() >= length {
+                    let mut body = self.buffer.split_to(length).freeze();
+                    body.advance(5);
+                    return match header.tag() {
+                        backend::ERROR_RESPONSE_TAG => Err(upstream(wire::error(&body))),
+                        tag => Ok((tag, body)),
+                    };
+                }
             }
             self.buffer.reserve(READ_BYTES);
             if self.socket.read_buf(&mut self.buffer).await.map_err(broken)? == 0 {

@@ -68,6 +68,14 @@ impl<'a> Event<'a> {
     }
 }
 
+/// The bytes of a replication stream's message before the kind of its event.
+const HEADER_BYTES: usize = 25;
+
+/// Whether these bytes begin what some program has written with `pg_logical_emit_message`.
+pub fn is_logical_message(start: &[u8]) -> bool {
+    matches!((start.first(), start.get(HEADER_BYTES)), (Some(b'w'), Some(b'M')))
+}
+
 /// When the server has sent this keepalive, in microseconds since 2000.
 pub fn sent_at(keepalive: &[u8]) -> u64 {
     const TIME_AT: usize = 9;
@@ -76,7 +84,6 @@ pub fn sent_at(keepalive: &[u8]) -> u64 {
 
 /// The same message of a replication stream, with its names and values in UTF-8.
 pub fn recoded(message: &[u8], decode: impl Fn(&[u8]) -> String) -> Result<Vec<u8>> {
-    const HEADER_BYTES: usize = 25;
     let (mut cursor, mut out) = (Cursor(message), Vec::with_capacity(message.len()));
     let name = |cursor: &mut Cursor, out: &mut Vec<u8>| {
         out.extend(decode(cursor.until_zero()?).replace('\0', "\\x").bytes().chain([0]));
