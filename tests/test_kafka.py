@@ -184,7 +184,6 @@ def test_a_table_needs_no_rights_to_its_group(cluster, mock, key):
     assert (await_state(cluster, "running"), cluster.value("SELECT sum(n) FROM t")) == (None, 10)
 
 
-@known_issue("a leader that falls silent with its connection open is noticed only after a minute", strict=False)
 def test_a_leader_that_falls_silent_is_reported_soon(cluster, mock):
     mock.create("silent", 4)
     for partition, leader in enumerate([1, 1, 1, 2]):
@@ -196,8 +195,7 @@ def test_a_leader_that_falls_silent_is_reported_soon(cluster, mock):
     time.sleep(2)
     mock.delay(2, 600_000)
     time.sleep(15)
-    with shows_bug():
-        assert cluster.value("SELECT state FROM seamline.sources") == "down"
+    assert cluster.value("SELECT state FROM seamline.sources") == "down"
 
 
 def test_a_leader_that_cannot_be_reached_is_reported_though_nothing_was_read_of_its_partition(cluster, mock):

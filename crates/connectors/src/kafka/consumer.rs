@@ -123,10 +123,11 @@ impl Watcher<'_> {
                 Ok((id, survey)) => {
                     self.confirm(id)?;
                     let (began, (round, trouble)) = (Instant::now(), self.round(survey)?);
-                    if trouble.is_none()
-                        && let Ok(ends) = self.own_ends(&round)
-                    {
-                        self.send(ConsumerEvent::OwnEnds(began, ends));
+                    match trouble.is_none().then(|| self.own_ends(&round)) {
+                        Some(Ok(ends)) => self.send(ConsumerEvent::OwnEnds(began, ends)),
+                        // A leader may have fallen silent with its connection open. The next round asks each.
+                        Some(Err(_)) => self.reached.clear(),
+                        None => {}
                     }
                     let _ = surveyed.send(round);
                     trouble
