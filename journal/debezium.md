@@ -32,7 +32,7 @@ gives false rejects when Debezium repeats events, or partitions are out of step.
 would cost every table for a setting that is off by default, so the event is rejected, and the remedy reads the topic again.
 
 **Changes of key.** The insertion takes its omitted values from the deletion just before it, if both have one `lsn`. Adjacency alone would be wrong: with several partitions, the deletion may be another row's.
-A batch stays open for up to 300 ms behind a deletion, so that the two share it. Holding the deletion back for the next batch was not built, since its offset could then be committed without it.
+At first a batch stayed open for up to 300 ms behind a deletion, so that the two shared it. [Now they needn't](key-changes.md).
 
 **Null arrays.** Refusing every null, or demanding `REPLICA IDENTITY FULL` at `CREATE`, would refuse ordinary tables. So the replaced row is looked up, and the update is rejected only if its array
 may have been TOASTed. The size upstream is an estimate, which errs towards rejecting. The lookups' cost was not measured.

@@ -20,7 +20,7 @@ Causes are from reading. "Old" is `586a21a3`; where it passes, the find is a reg
 
 ## Connectors
 
-All are regressions.
+All are regressions, and [have since been fixed](key-changes.md).
 
 1. **Silent false NULL (promise 125).** Load a table with a large `float8[]`; upstream changes that row's key; attach the topic. The array is NULL, with no reject. Old: a reject.
    `is_backlog` sets `may_be_repeated`, so the row under the *new* key is consulted. There is none, and `Replaced::doubt` (kafka/omitted.rs, arm `None`) doubts only `once_large`, which an attached table hasn't seen.

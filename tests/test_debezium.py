@@ -117,6 +117,7 @@ DECLARED = {"time_unit": "us, timestamp(3)=ms, timestamp(3)[]=ms", "decimal_mode
 def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, settings, options, as_text):
     """Each column is named after its type. The rows 3 and 13 have the large values, and 4 and 14 have only NULLs."""
     samples = TYPES | {type: [value] for type, value in as_text.items()}
+    samples.get("point", []).append("'(1,-2.5)'")
 
     def columns(type_of):
         return "id int PRIMARY KEY, n int, " + ", ".join(f'"{type}" {type_of(type)}' for type in samples)

@@ -1,10 +1,12 @@
 """Nulls that may stand for a large array, where neither its type nor a header says so; and those that can't."""
 
+import json
+
 import pytest
 
-from harness import patiently, refused
+from harness import refused
 from harness.debezium import OMITTED, TEXT, Debezium, struct
-from harness.kafka import await_offsets
+from harness.kafka import Topic, await_offsets
 
 LARGE = [f"10.0.{n // 256}.{n % 256}" for n in range(2000)]
 STRINGS = {"type": "array", "items": TEXT}
@@ -12,25 +14,12 @@ NUMBERS = list(range(2000))
 EVENTS, BARE = Debezium(a=STRINGS), Debezium(schemas=False)
 
 
-class Table:
+class Table(Topic):
     """The table `t` of an `id` and an array `a`, and its topic."""
 
     def __init__(self, cluster, mock, format, type="text[]", **options):
-        self.cluster, self.mock, self.offsets = cluster, mock, {}
-        mock.create("t", 4)
-        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a {type}) {mock.source('t', format=format, **options)}")
-
-    def send(self, *messages, partition=0, headers=None):
-        self.mock.send("t", messages, partition, headers=headers)
-        self.offsets[f"t/{partition}"] = self.offsets.get(f"t/{partition}", -1) + len(messages)
-        await_offsets(self.cluster, self.offsets)
-
-    def restart(self):
-        self.cluster.kill()
-        self.cluster.start()
-
-    def rows(self):
-        return patiently(self.cluster.sql, "SELECT * FROM t ORDER BY id")
+        super().__init__(cluster, mock, format=format, **options)
+        self.follow(f"id int PRIMARY KEY, a {type}")
 
     def reasons(self):
         return [reason for (reason,) in self.cluster.sql("SELECT reason FROM t_rejected")]
@@ -85,6 +74,16 @@ def test_a_large_array_from_before_the_topic_was_attached_does_not_turn_null(clu
     mock.send("t", [EVENTS.at(id).update(id=id, a=None) for id in (1, 2)])
     await_offsets(cluster, {"t/0": 1})
     assert cluster.sql("SELECT source_offset FROM t_rejected") == [(0,)]
+
+
+def test_without_schemas_a_large_document_from_before_the_topic_was_attached_may_turn_null(cluster, mock):
+    """Only the last may be an array upstream."""
+    topic, documents = Topic(cluster, mock, format="debezium-json"), [{"a": LARGE}, [{"a": LARGE}], NUMBERS]
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a jsonb)")
+    cluster.sql(*(f"INSERT INTO t VALUES ({id}, '{json.dumps(it)}')" for id, it in enumerate(documents)))
+    topic.attach()
+    topic.send(*(BARE.at(1 + id).update(id=id, a=None) for id in range(3)))
+    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(2,)]
 
 
 def test_a_placeholder_shows_that_null_is_null(follow):
@@ -159,12 +158,21 @@ def test_flattened_events_without_schemas_are_doubted_at_any_sign_of_debezium(fo
     table.check_blocked()
 
 
-def test_another_producers_large_arrays_turn_null_once_that_is_declared(follow):
-    """Until then they may be flattened events. A small array, and a change of key, need no declaration."""
+@pytest.mark.parametrize("rest", [lambda id: {"id": id, "__op": 0}, lambda _: {}], ids=["another __op", "no key"])
+def test_another_producers_large_arrays_turn_null_and_change_their_keys(follow, rest):
     table = follow("upsert-json", type="float8[]")
-    rows = [({"id": id}, {"id": id, "a": a, "__op": 0}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
+    rows = [({"id": id}, {"a": a} | rest(id)) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
     table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
-    table.send(*(({"id": 4}, {"a": a}) for a in ([1], None)), tombstone(4), partition=1)
+    table.send(tombstone(4), partition=1)
+    assert (table.rows(), table.reasons()) == ([(1, None), (3, None)], [])
+
+
+def test_large_arrays_in_messages_just_like_flattened_events_turn_null_once_that_is_declared(follow):
+    """A small array, and a change of key, need no declaration."""
+    table = follow("upsert-json", type="float8[]")
+    rows = [({"id": id}, {"id": id, "a": a}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
+    table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
+    table.send(*(({"id": 4}, {"id": 4, "a": a}) for a in ([1], None)), tombstone(4), partition=1)
     (reason,) = table.reasons()
     assert "If Debezium doesn't write this topic" in reason
     table.check_blocked()

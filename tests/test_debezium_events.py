@@ -441,6 +441,9 @@ def upgraded(mock, launch, monkeypatch):
 def test_a_table_of_the_first_release_skips_no_row_that_has_a_default_or_lost_a_column(upgraded, mock):
     mock.send("t", [Debezium(n=INT | {"default": 7}).insert(id=1, n=7), Debezium(m=INT).insert(id=2, m=2)])
     await_offsets(upgraded, {"t/0": 1})
+    check_blocked(upgraded, "rejected")
+    of_default, of_column = upgraded.sql("SELECT reason FROM t_rejected ORDER BY source_offset")
+    assert "replace_null_with_default" in of_default.reason and "field_aliases" in of_column.reason
     upgraded.sql("ALTER TABLE t SET (field_aliases = 'n=m')")
     assert rows_after_setting(upgraded, "replace_null_with_default", "false") == [(1, 7), (2, 2)]
 

@@ -185,6 +185,21 @@ def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format,
     assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, kept), (3, 2, kept)]
 
 
+def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster):
+    events, source = Debezium(n=INT, tags={"type": "array", "items": TEXT}), topic.source("t", format="debezium-json")
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, n=1, tags=None))
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
+    cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    topic.send_each(*(events.at(n).update(id=1, n=n, tags=None) for n in (2, 3)))
+    topic.remove(1)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+
+
 def test_a_transactions_marker_is_no_gap(stack, cluster, mock):
     """The mock doesn't show its topics' settings, so they count as compacted."""
     mend_markers(stack, mock, "t")

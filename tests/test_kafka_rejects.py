@@ -184,6 +184,10 @@ def test_only_the_rejects_since_its_upgrade_block_a_table_of_the_first_release(l
     assert_blocked(cluster, "t")
     cluster.sql("DELETE FROM t_rejected WHERE source_offset = 4")
     assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
+    definition = cluster.value("SHOW CREATE TABLE t")
+    assert "key_partitioning" not in definition and "on_error" not in definition
+    cluster.sql("ALTER TABLE t SET (on_error = 'block')")
+    assert_blocked(cluster, "t")
     cluster.sql("ALTER TABLE t SET (time_unit = 's', history = 'partial')", "REFRESH TABLE t")
     cluster.await_ready("v")
     assert cluster.value("SELECT * FROM v") == 1111

@@ -52,9 +52,9 @@ class Debezium:
         self.value_schema = schemas and struct("db.public.t.Envelope", fields) | {"version": 2}
         self.source = self.SOURCE
 
-    def at(self, lsn):
-        """Gives the next events this place in the log."""
-        self.source = self.SOURCE | {"ts_ms": NOON_MS, "lsn": lsn}
+    def at(self, lsn, later_ms=0, transaction=None):
+        """Gives the next events this place in the log, in a transaction that commits so much after noon."""
+        self.source = self.SOURCE | {"ts_ms": NOON_MS + later_ms, "txId": transaction, "lsn": lsn}
         return self
 
     def insert(self, **row):

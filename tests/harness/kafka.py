@@ -68,6 +68,37 @@ def mend_markers(stack, mock, topic):
     mock.lead(topic, 0, 1)
 
 
+class Topic:
+    """The topic `t` of a mock, and the table `t` that follows it with these `options`."""
+
+    def __init__(self, cluster, mock, **options):
+        self.cluster, self.mock, self.options, self.offsets = cluster, mock, options, {}
+        mock.create("t", 4)
+
+    def follow(self, columns, **options):
+        self.cluster.sql(f"CREATE TABLE t ({columns}) {self.mock.source('t', **self.options, **options)}")
+
+    def attach(self):
+        self.cluster.sql(f"ALTER TABLE t SET {self.mock.source('t', **self.options).removeprefix('WITH ')}")
+        await_offsets(self.cluster, self.offsets)
+
+    def queue(self, *messages, partition=0, headers=None):
+        self.mock.send("t", messages, partition, headers=headers)
+        self.offsets[f"t/{partition}"] = self.offsets.get(f"t/{partition}", -1) + len(messages)
+
+    def send(self, *messages, **place):
+        """Returns once the table has read them."""
+        self.queue(*messages, **place)
+        await_offsets(self.cluster, self.offsets)
+
+    def restart(self):
+        self.cluster.kill()
+        self.cluster.start()
+
+    def rows(self):
+        return patiently(self.cluster.sql, "SELECT * FROM t ORDER BY id")
+
+
 class Broker:
     """What a test does with either. `settings` are a client's."""
 

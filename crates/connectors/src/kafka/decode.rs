@@ -45,6 +45,9 @@ pub struct Decoded {
     pub expectations: BTreeMap<usize, Expectation>,
     /// Those of its rows' messages that the catalog may lack.
     pub unread_fields: UnreadFields,
+    /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
+    pub awaits_new_key: bool,
+    pub repeats_deletion: bool,
 }
 
 pub struct Decoder {
@@ -56,6 +59,9 @@ pub struct Decoder {
     expectations: BTreeMap<usize, Expectation>,
     /// Whether the table is to be emptied before these rows.
     truncates: bool,
+    /// That of the deletion which is to be repeated before the next message.
+    to_repeat: Option<Stamp>,
+    repeats_deletion: bool,
     raw: Vec<u8>,
     rejected: Vec<(Origin, Reason)>,
     /// With the number of the message that has them.
@@ -85,6 +91,8 @@ impl Decoder {
             null_arrays: BTreeMap::new(),
             expectations: BTreeMap::new(),
             truncates: false,
+            to_repeat: None,
+            repeats_deletion: false,
             rows: Rows::new(target),
             origins: Vec::new(),
             raw: Vec::new(),
@@ -105,9 +113,9 @@ impl Decoder {
         self.interpreter.history()
     }
 
-    /// Whether the next message may need the row that the last one has deleted, and so should be in the same batch.
+    /// Whether the next message may need the row that the last one has deleted.
     pub fn awaits_new_key(&self) -> bool {
-        self.interpreter.awaits_new_key()
+        self.interpreter.awaits_new_key(&self.rows)
     }
 
     /// About how many bytes it holds, or its rows will displace if that is more.
@@ -118,6 +126,10 @@ impl Decoder {
     }
 
     pub fn take(&mut self, message: Message) {
+        if let Some(stamp) = self.to_repeat.take() {
+            self.interpreter.repeat_deletion(&mut self.rows);
+            (self.origins, self.repeats_deletion) = (vec![self.origin(stamp, [None, None])], true);
+        }
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
@@ -147,6 +159,7 @@ impl Decoder {
                 self.truncates = true;
             }
             Err(reason) => {
+                self.interpreter.record_reject();
                 self.rows.truncate(before);
                 self.rejected.push((origin, reason));
             }
@@ -211,6 +224,10 @@ impl Decoder {
         let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
         let expectations = take(&mut self.expectations).into_iter();
         let expectations = expectations.filter_map(|(row, it)| Some((kept.binary_search(&row).ok()?, it))).collect();
+        let (awaits_new_key, repeats_deletion) = (self.awaits_new_key(), self.repeats_deletion);
+        if awaits_new_key {
+            self.to_repeat = self.origins.last().map(|origin| origin.stamp);
+        }
         self.clear();
         self.find_row_keys(&mut rejects)?;
         Ok(Decoded {
@@ -220,6 +237,8 @@ impl Decoder {
             incomplete,
             expectations,
             unread_fields,
+            awaits_new_key,
+            repeats_deletion,
         })
     }
 
@@ -254,7 +273,7 @@ impl Decoder {
         self.null_arrays.clear();
         self.expectations.clear();
         self.interpreter.end_batch();
-        (self.raw, self.messages, self.expanded_bytes) = Default::default();
+        (self.raw, self.messages, self.expanded_bytes, self.repeats_deletion) = Default::default();
     }
 }
 

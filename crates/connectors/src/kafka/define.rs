@@ -109,6 +109,7 @@ pub async fn alter(
         opened => Some(opened?),
     };
     let sets_history = changes.iter().any(|(name, _)| name == "history");
+    let sets_on_error = changes.iter().any(|(name, value)| name == "on_error" && value.is_some());
     let sets_start = changes.iter().any(|(name, _)| name == "start_at");
     let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
 
@@ -117,7 +118,10 @@ pub async fn alter(
     let mut settings = Settings::new(&table.name, &mut options)?;
     let (has_secrets, accepts_loss) = (options.has_secrets(), sets_history && settings.is_partial);
     let mut new = Box::new(Source { options: options.into_shown(), ..*old.clone() });
-    check(&Relation { source: Some(new.clone()), ..Relation::clone(table) }, &settings)?;
+    let altered = Relation { source: Some(new.clone()), ..Relation::clone(table) };
+    check(&altered, &settings)?;
+    // Who asks for that means the rejects from before an upgrade too.
+    new.has_old_rejects &= !(sets_on_error && altered.has_option("on_error", "block"));
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);

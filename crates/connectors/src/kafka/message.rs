@@ -4,6 +4,7 @@ use rdkafka::Timestamp;
 use rdkafka::message::{Header, Headers, OwnedHeaders};
 
 const DEBEZIUM_HEADER_PREFIX: &str = "__debezium.";
+const NEW_KEY_HEADER: &str = "__debezium.newkey";
 const OLD_KEY_HEADER: &str = "__debezium.oldkey";
 
 /// What a message's headers show.
@@ -13,6 +14,8 @@ pub enum Mark {
     None,
     /// Debezium wrote it.
     Debezium,
+    /// It is also the deletion that is the first half of a change of key.
+    OldKey,
     /// It is also the insertion that is the second half of a change of key.
     NewKey,
 }
@@ -22,6 +25,7 @@ impl Mark {
     pub fn of_header(name: &[u8]) -> Self {
         match name.starts_with(DEBEZIUM_HEADER_PREFIX.as_bytes()) {
             true if name.starts_with(OLD_KEY_HEADER.as_bytes()) => Self::NewKey,
+            true if name.starts_with(NEW_KEY_HEADER.as_bytes()) => Self::OldKey,
             true => Self::Debezium,
             false => Self::None,
         }
@@ -29,7 +33,11 @@ impl Mark {
 
     /// The headers for a copy of the message.
     pub fn to_headers(self) -> Option<OwnedHeaders> {
-        let key = if self == Self::NewKey { OLD_KEY_HEADER } else { DEBEZIUM_HEADER_PREFIX };
+        let key = match self {
+            Self::NewKey => OLD_KEY_HEADER,
+            Self::OldKey => NEW_KEY_HEADER,
+            Self::Debezium | Self::None => DEBEZIUM_HEADER_PREFIX,
+        };
         (self != Self::None).then(|| OwnedHeaders::new_with_capacity(1).insert(Header { key, value: None::<&str> }))
     }
 

@@ -19,6 +19,7 @@ mod feed;
 mod format;
 mod gaps;
 mod history_token;
+mod holders;
 mod lag;
 mod merge;
 mod message;

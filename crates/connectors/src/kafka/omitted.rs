@@ -2,11 +2,13 @@
 //!
 //! Such a row takes the value from the one that it replaces, and is rejected if there is none. For most types of arrays Debezium
 //! has no placeholder, and sends null. That is taken for NULL only if the replaced row's array can't have been large.
+//!
+//! A batch may end between the halves of a change of key. The row that it has [`Deleted`] then stays in memory for the next one.
 
 use std::collections::{BTreeMap, HashMap};
 
-use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{take, take_record_batch};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::compute::take;
 use arrow::row::Rows;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Result;
@@ -14,12 +16,13 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::write::Replay;
+use seamline_core::write::{Put, Replay};
 use seamline_sql::Type;
 
 use super::format::{
     Expectation, NullArrays, Reason, VALUE_HEADER_BYTES, may_be_toasted, null_array, omission, undeclared_null_array,
 };
+use super::holders::{count_holders, has_values};
 use super::reject::Reject;
 use super::row_key::{RowKey, row_keys};
 
@@ -41,8 +44,25 @@ pub struct Dependent {
 /// A batch's dependent rows, by their indices.
 pub type Incomplete = BTreeMap<usize, Dependent>;
 
-/// For each column of a row, about how many bytes its value takes upstream. NULL takes none.
-type Sizes = Vec<usize>;
+/// About how many bytes a value takes upstream. NULL takes none.
+#[derive(Clone, Copy)]
+struct Size {
+    bytes: usize,
+    /// Whether it is JSON that no array upstream can have given.
+    is_document: bool,
+}
+
+/// A row, as one array of one value for each column.
+type Values = Vec<ArrayRef>;
+
+/// The row that a deletion has removed upstream.
+pub enum Deleted {
+    Row(Values),
+    /// The table had none.
+    Nothing,
+    /// The table's may have been out of date.
+    Unknown,
+}
 
 /// The rows that a batch's dependent ones replace, as they are at each point of that batch.
 pub struct Replaced<'a> {
@@ -51,10 +71,16 @@ pub struct Replaced<'a> {
     replay: &'a Replay,
     keys: &'a Rows,
     /// None for a key that has no row.
-    rows: HashMap<RowKey, Option<Sizes>>,
+    rows: HashMap<RowKey, Option<Vec<Size>>>,
+    /// What the last deletion has removed.
+    last_deleted: Option<Vec<Size>>,
+    /// Whether the first row repeats the deletion of a [`Deleted::Unknown`].
+    pub is_first_unknown: bool,
     expectations: &'a BTreeMap<usize, Expectation>,
-    /// For the keys of which values are expected, the last row that each has had.
-    values: HashMap<RowKey, Option<RecordBatch>>,
+    /// The rows whose expected values Debezium has made up.
+    made_up: Vec<usize>,
+    /// For the keys whose values are needed, the last row that each has had.
+    values: HashMap<RowKey, Option<Values>>,
 }
 
 impl<'a> Replaced<'a> {
@@ -73,14 +99,31 @@ impl<'a> Replaced<'a> {
             replay,
             keys,
             rows: HashMap::new(),
+            last_deleted: None,
+            is_first_unknown: false,
             expectations,
+            made_up: Vec::new(),
             values,
         }
     }
 
-    /// Looks the rows up in a snapshot that has all earlier batches.
-    pub async fn load(&mut self, snapshot: &dyn Snapshot, incomplete: &Incomplete) -> Result<()> {
-        let wanted = incomplete.keys().map(|row| row - 1).chain(self.expectations.keys().copied());
+    fn key(&self, row: usize) -> &'a [u8] {
+        self.keys.row(row).data()
+    }
+
+    /// Looks the rows up in a snapshot that has all earlier batches; and the one that the last row deletes, if it `awaits_new_key`.
+    pub async fn load(&mut self, snapshot: &dyn Snapshot, incomplete: &Incomplete, awaits_new_key: bool) -> Result<()> {
+        let last = awaits_new_key.then(|| self.keys.num_rows() - 1);
+        self.values.extend(last.map(|row| (self.key(row).into(), None)));
+        // Values may have come through several changes of key.
+        for (&row, dependent) in incomplete.iter().rev() {
+            if !dependent.omitted.is_empty() && self.values.contains_key(self.key(row)) {
+                self.values.insert(self.key(row - 1).into(), None);
+            }
+        }
+        let deletions =
+            incomplete.iter().flat_map(|(&row, it)| row - 1 - usize::from(it.null_arrays.may_be_repeated)..row);
+        let wanted = deletions.chain(self.expectations.keys().copied()).chain(last);
         let wanted = wanted.filter(|&row| self.rows.insert(self.keys.row(row).data().into(), None).is_none());
         let wanted = Vec::from_iter(wanted.map(|row| row as u32));
         let chunks = wanted.chunks(if self.table.key().len() == 1 { KEYS_PER_READ } else { 1 });
@@ -90,7 +133,42 @@ impl<'a> Replaced<'a> {
             self.values.extend(values.map(|values| (key.clone(), Some(values))));
             self.rows.insert(key, Some(sizes));
         }
+        self.find_made_up(snapshot).await
+    }
+
+    /// Finds the deletions whose values are the columns' defaults. If they were those of a unique index, just one row would have them.
+    async fn find_made_up(&mut self, snapshot: &dyn Snapshot) -> Result<()> {
+        let put = &self.replay.put;
+        for (&row, expectation) in self.expectations {
+            let Expectation::Row { values, may_be_defaults: true, .. } = expectation else { continue };
+            let differs = |columns: &[ArrayRef], row| !has_values(&self.types, values)(columns, row);
+            let meets_other_row = match (0..row).rfind(|&earlier| self.key(earlier) == self.key(row)) {
+                Some(earlier) => !put.deletes[earlier] && differs(put.rows.columns(), earlier),
+                None => self.values[self.key(row)].as_ref().is_some_and(|stored| differs(stored, 0)),
+            };
+            if meets_other_row && count_holders(snapshot, self.table, put, row, values).await? != 1 {
+                self.made_up.push(row);
+            }
+        }
         Ok(())
+    }
+
+    /// For a batch whose first row repeats a deletion: takes the row back, and returns the write that does the same.
+    pub fn restore(&mut self, deleted: &Deleted) -> Option<Put> {
+        self.is_first_unknown = matches!(deleted, Deleted::Unknown);
+        let Deleted::Row(values) = deleted else { return None };
+        self.rows.insert(self.key(0).into(), Some(sizes(&self.types, values, 0)));
+        self.values.insert(self.key(0).into(), Some(values.clone()));
+        Some(Put::new(self.replay.put.table, batch_of(values.clone(), 1)))
+    }
+
+    /// What the batch's last row is about to remove, if it awaits a new key.
+    pub fn deleted_by(&self, row: usize) -> Deleted {
+        match (self.rows.get(self.key(row)), self.values.get(self.key(row))) {
+            (Some(None), _) => Deleted::Nothing,
+            (Some(_), Some(Some(values))) => Deleted::Row(values.clone()),
+            _ => Deleted::Unknown,
+        }
     }
 
     /// The stored rows that have the keys of these rows of the batch.
@@ -98,7 +176,7 @@ impl<'a> Replaced<'a> {
         &self,
         snapshot: &dyn Snapshot,
         rows: UInt32Array,
-    ) -> Result<Vec<(RowKey, Sizes, Option<RecordBatch>)>> {
+    ) -> Result<Vec<(RowKey, Vec<Size>, Option<Values>)>> {
         let (put, key) = (&self.replay.put, self.table.key());
         let pin = |&column: &usize| {
             Ok(Pin { column, values: batch_of(vec![take(put.rows.column(column), &rows, None)?], rows.len()) })
@@ -110,9 +188,8 @@ impl<'a> Replaced<'a> {
             let keys = row_keys(batch.columns(), key)?;
             let wanted = keys.iter().enumerate().filter(|(_, key)| self.rows.contains_key(key.data()));
             for (row, key) in wanted {
-                let copy = || take_record_batch(&batch, &UInt32Array::from(vec![row as u32]));
-                let values = self.values.contains_key(key.data()).then(copy).transpose()?;
-                found.push((key.data().into(), sizes(&self.types, &batch, row), values));
+                let values = self.values.contains_key(key.data()).then(|| values(batch.columns(), row));
+                found.push((key.data().into(), sizes(&self.types, batch.columns(), row), values));
             }
         }
         Ok(found)
@@ -120,16 +197,15 @@ impl<'a> Replaced<'a> {
 
     /// Takes note of a whole row or a deletion in the batch.
     pub fn write(&mut self, row: usize) {
-        if let Some(current) = self.rows.get_mut(self.keys.row(row).data()) {
-            *current = (self.replay.put.deletes.get(row) != Some(&true))
-                .then(|| sizes(&self.types, &self.replay.put.rows, row));
+        let columns = self.replay.put.rows.columns();
+        if let Some(current) = self.rows.get_mut(self.key(row)) {
+            match self.replay.put.deletes.get(row) {
+                Some(true) => self.last_deleted = current.take(),
+                _ => *current = Some(sizes(&self.types, columns, row)),
+            }
         }
-        self.keep_values(row);
-    }
-
-    fn keep_values(&mut self, row: usize) {
-        if let Some(values) = self.values.get_mut(self.keys.row(row).data()) {
-            *values = Some(self.replay.put.rows.slice(row, 1));
+        if let Some(current) = self.values.get_mut(self.key(row)) {
+            *current = Some(values(columns, row));
         }
     }
 
@@ -141,11 +217,8 @@ impl<'a> Replaced<'a> {
             (Expectation::Row { may_be_absent, .. }, None) => *may_be_absent,
             (Expectation::Row { values, .. }, Some(_)) => {
                 let stored = self.values[key].as_ref()?;
-                values.iter().all(|(column, text)| {
-                    let (stored, expected) = (stored.column(*column), self.types[*column].parse([Some(&**text)]));
-                    stored.is_null(0)
-                        || expected.ok().is_none_or(|it| it.data_type() != stored.data_type() || &it == stored)
-                })
+                let known = Vec::from_iter(values.iter().filter(|(column, _)| stored[*column].is_valid(0)).cloned());
+                self.made_up.contains(&row) || has_values(&self.types, &known)(stored, 0)
             }
         };
         (!is_met).then(|| expectation.reason())
@@ -162,11 +235,17 @@ impl<'a> Replaced<'a> {
     /// The reason to doubt a dependent row, if one of its null arrays may have been large in the row that it replaces.
     /// That isn't the stored one if the message `is_behind_gap`.
     pub fn doubt(&self, row: usize, dependent: &Dependent, is_behind_gap: bool) -> Option<Reason> {
-        let nulls @ NullArrays { columns, unmatched_bytes, .. } = &dependent.null_arrays;
-        let (large, unknown) = match &self.rows[self.keys.row(row - 1).data()] {
+        let nulls @ NullArrays { columns, unless_large, .. } = &dependent.null_arrays;
+        let may_be_omitted = |old: &[Size], column: usize| {
+            let is_document = old[column].is_document && !nulls.has_schema && unless_large.contains(&column);
+            !is_document && may_be_toasted(old[column].bytes, old.iter().map(|it| it.bytes), nulls.unmatched_bytes)
+        };
+        // If the new key has no row, the table may not have had the change after all.
+        let under_old_key = self.last_deleted.as_ref().filter(|_| nulls.may_be_repeated);
+        let (large, unknown) = match self.rows[self.key(row - 1)].as_ref().or(under_old_key) {
             Some(old) => (
-                columns.iter().copied().find(|&it| may_be_toasted(old[it], old.iter().copied(), *unmatched_bytes)),
-                columns.first().copied().filter(|_| is_behind_gap),
+                columns.iter().copied().find(|&it| may_be_omitted(old, it)),
+                columns.iter().copied().find(|it| is_behind_gap && !unless_large.contains(it)),
             ),
             None => (None, nulls.once_large.filter(|_| is_behind_gap || nulls.replaces_row)),
         };
@@ -178,20 +257,44 @@ impl<'a> Replaced<'a> {
     /// Takes note of a dependent row and the deletion before it, unless a value that it omits can't be had.
     pub fn replace(&mut self, row: usize, dependent: &Dependent) -> Result<(), Reason> {
         let old = &self.rows[self.keys.row(row - 1).data()];
-        let mut new = sizes(&self.types, &self.replay.put.rows, row);
+        let mut new = sizes(&self.types, self.replay.put.rows.columns(), row);
         for &column in &dependent.omitted {
             new[column] = old.as_ref().ok_or_else(|| omission(&self.table.columns[column].name))?[column];
         }
+        let old_values = self.values.get(self.key(row - 1)).cloned().flatten();
         self.write(row - 1);
-        self.rows.insert(self.keys.row(row).data().into(), Some(new));
-        self.keep_values(row);
+        self.rows.insert(self.key(row).into(), Some(new));
+        if let Some(current) = self.values.get_mut(self.key(row)) {
+            let new = current.insert(values(self.replay.put.rows.columns(), row));
+            if let Some(old) = old_values {
+                dependent.omitted.iter().for_each(|&column| new[column] = old[column].clone());
+            }
+        }
         Ok(())
     }
 }
 
-fn sizes(types: &[Type], rows: &RecordBatch, row: usize) -> Sizes {
-    let size = |ty, array: &dyn Array| if array.is_null(row) { 0 } else { VALUE_HEADER_BYTES + size(ty, array, row) };
-    types.iter().zip(rows.columns()).map(|(&ty, array)| size(ty, array)).collect()
+/// A copy of one row, which doesn't keep its batch in memory.
+fn values(columns: &[ArrayRef], row: usize) -> Values {
+    let index = UInt32Array::from(vec![row as u32]);
+    columns.iter().map(|column| take(column, &index, None).expect("a row of the batch")).collect()
+}
+
+fn sizes(types: &[Type], columns: &[ArrayRef], row: usize) -> Vec<Size> {
+    let size = |(&ty, array): (&Type, &ArrayRef)| match array.is_null(row) {
+        true => Size { bytes: 0, is_document: false },
+        false => Size { bytes: VALUE_HEADER_BYTES + size(ty, array, row), is_document: is_document(ty, array, row) },
+    };
+    types.iter().zip(columns).map(size).collect()
+}
+
+fn is_document(ty: Type, array: &dyn Array, row: usize) -> bool {
+    if !matches!(ty, Type::Json | Type::Jsonb) {
+        return false;
+    }
+    let mut text = String::new();
+    ty.print(array, row, &mut text);
+    !text.starts_with('[') || text[1..].trim_start().starts_with(['{', '['])
 }
 
 fn size(ty: Type, array: &dyn Array, row: usize) -> usize {

@@ -20,8 +20,6 @@ use super::progress::{Ends, Progress};
 use super::share::Share;
 
 const BATCH_TIME: Duration = Duration::from_millis(50);
-/// How much longer a batch stays open behind a deletion, which may be the first half of a change of key.
-const NEW_KEY_WAIT: Duration = Duration::from_millis(300);
 
 /// What the watching thread tells the reading one after each survey.
 #[derive(Default)]
@@ -110,8 +108,9 @@ impl Reader<'_> {
     fn fill(&mut self, feed: &mut Feed, mut merge: Option<&mut Merge>) -> Result<(), Halt> {
         let (deadline, batch_bytes) = (Instant::now() + BATCH_TIME, self.share.batch_bytes());
         loop {
+            // To end there would cost a lookup of the deleted row.
             let (deadline, batch_bytes) = match self.decoder.awaits_new_key() {
-                true => (deadline + NEW_KEY_WAIT, 2 * batch_bytes),
+                true => (deadline + BATCH_TIME, 2 * batch_bytes),
                 false => (deadline, batch_bytes),
             };
             let left = deadline.checked_duration_since(Instant::now());

@@ -21,7 +21,7 @@ use seamline_core::write::{Put, Replay, Write};
 use super::decode::Decoded;
 use super::format::{IN_KEY_CHANGE, stored_in_doubt};
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
-use super::omitted::{Incomplete, Replaced};
+use super::omitted::{Deleted, Incomplete, Replaced};
 use super::reject::{Reject, RejectsTable};
 use super::row_key::{RowKey, row_keys};
 use super::share;
@@ -51,6 +51,8 @@ pub struct Rejects<'a> {
     /// If the table's partitions are merged.
     stamps: Option<Stamps>,
     since_gap: KeysSinceGap,
+    /// What the last batch that [awaited a new key](Decoded::awaits_new_key) deleted.
+    deleted: Deleted,
     /// In a keyed table, the `rejected_at` of the last reject after which any row has been written.
     pub followed_through: i64,
 }
@@ -69,6 +71,7 @@ impl<'a> Rejects<'a> {
             stamps,
             table,
             since_gap: KeysSinceGap::default(),
+            deleted: Deleted::Unknown,
             index: HashMap::new(),
             index_bytes: 0,
             last_rejected_at: followed_through,
@@ -97,8 +100,10 @@ impl<'a> Rejects<'a> {
 
     /// The writes for a batch, to the table, its rejects and its stamps.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
-        let Decoded { mut replay, stamps, rejects, incomplete, expectations, .. } = decoded;
-        let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty();
+        let Decoded { mut replay, stamps, rejects, incomplete, expectations, awaits_new_key, repeats_deletion, .. } =
+            decoded;
+        let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty() || awaits_new_key;
+        let mut restored = None;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
@@ -121,11 +126,16 @@ impl<'a> Rejects<'a> {
             if needs_stored_rows {
                 // Earlier batches may have inserted or deleted their rows.
                 let snapshot = job.settled().await?;
-                replaced.load(&*snapshot, &incomplete).await?;
+                replaced.load(&*snapshot, &incomplete, awaits_new_key).await?;
+                if repeats_deletion {
+                    restored = replaced.restore(&self.deleted);
+                }
                 self.forget_deleted(&*snapshot, incomplete.keys().map(|&row| keys.row(row - 1).data()).collect())
                     .await?;
             }
             let is_kept = self.file(&keys, &stamps, rejects, incomplete, replaced, &mut changes);
+            // The row is written again only for a new key to take values from, as the batch's first row deletes it.
+            restored = restored.filter(|_| is_kept[0] && replay.unchanged.first().is_some_and(|&(row, _)| row == 1));
             replay = filtered(replay, is_kept)?;
         } else if replay.put.rows.num_rows() > 0 {
             self.followed_through = self.last_rejected_at;
@@ -139,7 +149,7 @@ impl<'a> Rejects<'a> {
             true => Some(Write::Replay(replay)),
             false => (replay.put.rows.num_rows() > 0).then_some(Write::Put(replay.put)),
         };
-        Ok([replay].into_iter().chain(others).filter_map(write).collect())
+        Ok(restored.map(Replay::from).into_iter().chain([replay]).chain(others).filter_map(write).collect())
     }
 
     /// Goes through a batch's rows and rejects in the order of their messages. Returns for each row whether it is to be written.
@@ -155,6 +165,7 @@ impl<'a> Rejects<'a> {
         let (mut rejects, mut is_kept) = (rejects.into_iter().peekable(), Vec::new());
         while is_kept.len() < keys.num_rows() {
             let row = is_kept.len();
+            self.deleted = Deleted::Unknown;
             while let Some(reject) = rejects.next_if(|reject| reject.rows_before <= row) {
                 self.add_unless_superseded(reject, changes);
             }
@@ -172,15 +183,18 @@ impl<'a> Rejects<'a> {
             {
                 self.add(Reject::without_message(last, reason), changes);
             }
+            let is_stale = self.index.contains_key(old) || row == 0 && replaced.is_first_unknown;
             // An update that omits a value is two rows: the deletion of the one that has the value, and the new one.
             let Some(dependent) = incomplete.remove(&(row + 1)) else {
+                if rows.end == keys.num_rows() && !is_stale && !is_behind_gap {
+                    self.deleted = replaced.deleted_by(row);
+                }
                 self.supersede(old, changes);
                 replaced.write(row);
                 is_kept.push(true);
                 self.followed_through = self.last_rejected_at;
                 continue;
             };
-            let is_stale = self.index.contains_key(old);
             let doubt = match is_stale {
                 false if is_behind_gap && !dependent.omitted.is_empty() => Some(MISSED.into()),
                 false => replaced.doubt(row + 1, &dependent, is_behind_gap),

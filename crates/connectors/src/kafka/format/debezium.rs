@@ -34,6 +34,8 @@ pub struct Event<'a, R> {
     pub after: Option<R>,
     /// None if it has no `source`, and so wasn't made by Debezium itself.
     pub position: Option<Position>,
+    /// The id of its transaction upstream, or 0.
+    pub transaction: u64,
     /// A digest of the name of its table upstream, if it has a `source`.
     pub table: Option<u32>,
     /// Whether it is known to be the second half of a change of key.
@@ -66,8 +68,8 @@ impl<R: Record> Event<'_, R> {
 /// same place in the log.
 struct Deletion {
     position: Position,
-    /// Its row's index in the batch.
-    row: usize,
+    /// The text of each column of its key.
+    key: Vec<String>,
     /// The columns that its `before` has a value for.
     logged: Vec<usize>,
 }
@@ -86,7 +88,7 @@ pub struct Events {
     has_all_partitions: bool,
     /// Whether the table is read beside its rejects.
     skips_rejects: bool,
-    /// The batch's last event, if that is a deletion.
+    /// The last event, if that is a deletion.
     last_deletion: Option<Deletion>,
     /// The latest insertions and deletions that have null arrays.
     halves: BTreeMap<Position, Half>,
@@ -100,8 +102,16 @@ impl Events {
         Self { history, has_all_partitions, skips_rejects, last_deletion: None, halves: BTreeMap::new(), forgotten }
     }
 
-    pub fn awaits_new_key(&self) -> bool {
-        self.last_deletion.is_some()
+    /// Whether the last of `rows` is a deletion that an insertion may yet take values from.
+    pub fn awaits_new_key(&self, rows: &Rows) -> bool {
+        self.last_deletion.as_ref().is_some_and(|deletion| deletion.is_last_of(rows))
+    }
+
+    /// Adds the [awaiting](Self::awaits_new_key) deletion again, to the next batch.
+    pub fn repeat_deletion(&self, rows: &mut Rows) {
+        let (deletion, columns) = (self.last_deletion.as_ref().expect("one that awaits"), rows.target().key().to_vec());
+        rows.push(true);
+        columns.into_iter().zip(&deletion.key).for_each(|(column, text)| rows.set(column, text));
     }
 
     /// Whether an event is an insertion at the position of a deletion that has been read.
@@ -119,10 +129,11 @@ impl Events {
             changes.record_all_up_to(Position { lsn: at.lsn - 1, ..at });
         }
         let omits_value = || event.after.as_ref().is_some_and(|after| after.first_omitted().is_some());
-        event.op == "c" && (is_new_key || omits_value()) && !changes.record(at)
+        event.op == "c" && (is_new_key || omits_value()) && !changes.record(at, event.transaction)
     }
 
-    pub fn end_batch(&mut self) {
+    /// Takes note of a rejected message, which ends the wait for a new key.
+    pub fn record_reject(&mut self) {
         self.last_deletion = None;
     }
 
@@ -141,12 +152,13 @@ impl Events {
                 match (event.op, deletion) {
                     ("u", _) => update(before.as_ref(), after, rows)?,
                     ("c", Some(deletion)) if deletion.position == position && deletion.is_last_of(rows) => {
-                        let null_arrays = NullArrays::of(after, |column| deletion.logged.contains(&column));
+                        let mut null_arrays = NullArrays::of(after, |column| deletion.logged.contains(&column));
                         if event.may_be_repeated && (after.first_omitted().is_some() || !null_arrays.columns.is_empty())
                         {
                             // The first time has left the values under the new key.
                             rows.push(true);
                             after.copy_key(rows)?;
+                            null_arrays.may_be_repeated = true;
                         }
                         upsert(after, rows, |rows| copy_key(None, after, rows))?;
                         null_arrays
@@ -159,9 +171,10 @@ impl Events {
             }
             ("d", Some(before), _) => {
                 event.check_key_of(before)?;
-                let deletion = Deletion { position, row: rows.len(), logged: before.with(Presence::Value).collect() };
                 rows.push(true);
                 before.copy_key(rows)?;
+                let key = key_of(rows, rows.len() - 1).into_iter().flatten().map(String::from).collect();
+                let deletion = Deletion { position, key, logged: before.with(Presence::Value).collect() };
                 if let Some((column, Half::Insertion(key))) = self.other_half(before, position, Half::Deletion) {
                     return Ok(Effect::Doubt(stored_null_array(column, &key)));
                 }
@@ -337,10 +350,10 @@ impl Events {
 impl Deletion {
     /// Whether it is the last of `rows`, and won't be rejected.
     fn is_last_of(&self, rows: &Rows) -> bool {
-        let is_valid = |&column: &usize| {
-            rows.get(self.row, column).is_some_and(|value| rows.types()[column].parse([Some(value)]).is_ok())
-        };
-        rows.len() == self.row + 1 && rows.target().key().iter().all(is_valid)
+        let Some(row) = rows.len().checked_sub(1).filter(|&row| rows.is_deletion(row)) else { return false };
+        let is_valid = |&column: &usize| rows.types()[column].parse([rows.get(row, column)]).is_ok();
+        key_of(rows, row).into_iter().eq(self.key.iter().map(|text| Some(&**text)))
+            && rows.target().key().iter().all(is_valid)
     }
 }
 

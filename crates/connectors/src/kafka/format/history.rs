@@ -16,6 +16,8 @@ pub struct History {
     first_seen: Vec<Option<Position>>,
     /// The latest event.
     latest: Position,
+    /// No event has had a later time, or a higher `lsn`.
+    bound: Position,
     /// The latest truncation.
     truncated_at: Position,
     /// Digests of the names of the first two upstream tables that events have come from.
@@ -35,6 +37,7 @@ impl History {
                 all.key_changes().merge(history.clone().key_changes());
             }
             all.record(history.latest);
+            all.bound.raise_to(history.bound);
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);
             history.tables.iter().for_each(|&table| all.record_table(table));
@@ -55,6 +58,7 @@ impl History {
     }
 
     pub fn record(&mut self, at: Position) {
+        self.bound.raise_to(at);
         if at.is_exact() && !at.is_before(self.latest) {
             self.latest = at;
         }
@@ -71,8 +75,9 @@ impl History {
         self.tables.len() > 1
     }
 
-    pub fn is_latest(&self, at: Position) -> bool {
-        at == self.latest
+    /// Whether no event at this position can have been read before.
+    pub fn is_new(&self, at: Position) -> bool {
+        at.exceeds(self.bound)
     }
 
     pub fn has_event_after(&self, at: Position) -> bool {

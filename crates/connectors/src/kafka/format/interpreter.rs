@@ -13,7 +13,7 @@ use super::expectation::{Expectation, Expectations};
 use super::history::History;
 use super::json;
 use super::object::{Object, Part, Reader, may_be_large};
-use super::options::{Declarations, Declared};
+use super::options::{Declarations, Declared, Identity};
 use super::placeholder::Placeholder;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
@@ -51,6 +51,8 @@ pub struct Interpreter {
     /// Whether it keeps an [`ArrayHistory`].
     watches_arrays: bool,
     expectations: Expectations,
+    /// Whether the last event's headers allow that it is half of a change of key.
+    may_be_half: bool,
 }
 
 impl Interpreter {
@@ -63,8 +65,9 @@ impl Interpreter {
         mut history: History,
         has_all_partitions: bool,
     ) -> seamline_core::Result<Self> {
-        let Declarations { columns, placeholder, replaces_nulls, has_full_identity, is_from_debezium, truncated_at } =
+        let Declarations { columns, placeholder, replaces_nulls, identity, is_from_debezium, truncated_at } =
             Declarations::of(&target.relation)?;
+        let has_full_identity = identity == Some(Identity::Full);
         history.record_truncation(truncated_at.unwrap_or_default());
         let watches_arrays =
             !has_full_identity && !target.key().is_empty() && target.types().into_iter().any(may_be_large);
@@ -90,7 +93,8 @@ impl Interpreter {
         let (buffers, envelopes) = Default::default();
         let parser = Parser { format, reader, schemas, buffers, envelopes };
         let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
-        Ok(Self { parser, events, watches_arrays, expectations: Expectations::new(has_full_identity, may_lack_rows) })
+        let expectations = Expectations::new(identity, may_lack_rows);
+        Ok(Self { parser, events, watches_arrays, expectations, may_be_half: false })
     }
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
@@ -110,14 +114,23 @@ impl Interpreter {
         if known.extend(&all, columns.all.len()) { all } else { UnreadFields::default() }
     }
 
-    /// Whether the last event may be the first half of a change of key.
-    pub fn awaits_new_key(&self) -> bool {
-        self.events.awaits_new_key()
+    /// Whether the last of `rows` may be the first half of a change of key whose second half omits a value.
+    pub fn awaits_new_key(&self, rows: &Rows) -> bool {
+        self.watches_arrays && self.may_be_half && self.events.awaits_new_key(rows)
+    }
+
+    /// See [`Events::repeat_deletion`].
+    pub fn repeat_deletion(&self, rows: &mut Rows) {
+        self.events.repeat_deletion(rows);
+    }
+
+    /// See [`Events::record_reject`].
+    pub fn record_reject(&mut self) {
+        self.events.record_reject();
     }
 
     /// Takes note that the rows which it has added are gone.
     pub fn end_batch(&mut self) {
-        self.events.end_batch();
         self.parser.schemas.iter_mut().flatten().for_each(Schemas::end_batch);
     }
 
@@ -141,7 +154,7 @@ impl Interpreter {
             Parsed::Event(event) => {
                 let at = event.position.unwrap_or_default();
                 let may_be_repeated = self.events.record_key_change(&event, is_new_key) || message.is_backlog;
-                findings.lsn = at.lsn;
+                (findings.lsn, self.may_be_half) = (at.lsn, message.mark != Mark::Debezium);
                 let event = Event { has_old_key, may_be_repeated, ..event };
                 findings.expectation = self.expectations.of(&event, is_new_key, &self.events.history);
                 self.events.apply(&event, rows)
@@ -208,14 +221,15 @@ impl<'a> Parsed<'a> {
             (Format::Debezium, Some(event)) => {
                 let [op, before, after, source] = event.pick(["op", "before", "after", "source"])?;
                 let [before, after] = [before, after].map(|row| row.map(|row| Part::new(row, event.schema)));
-                let (position, table) = source.map(position_and_table).unzip();
+                let source = source.map(EventSource::parse);
                 Self::Event(Event {
                     op: op.unwrap_or_default().trim_matches('"'),
                     key: json_key()?,
                     before: object(before)?,
                     after: object(after)?,
-                    position,
-                    table,
+                    position: source.map(|it| it.position),
+                    transaction: source.map_or(0, |it| it.transaction),
+                    table: source.map(|it| it.table),
                     has_old_key: false,
                     may_be_repeated: false,
                 })
@@ -381,11 +395,22 @@ fn unwrap_value<'a>(reader: &Reader, value: &'a str) -> Unwrapped<'a> {
     if is_stored_whole { Unwrapped::bare(value) } else { unwrapped }
 }
 
-fn position_and_table(source: &str) -> (Position, u32) {
-    let [time_ms, lsn, name @ ..] =
-        json::pick(source, ["ts_ms", "lsn", "name", "db", "schema", "table"]).unwrap_or_default();
-    let mut table = crc32fast::Hasher::new();
-    name.iter().flatten().for_each(|part| table.update(part.as_bytes()));
-    let [time_ms, lsn] = [time_ms, lsn].map(|number| number.and_then(|it| it.parse().ok()).unwrap_or_default());
-    (Position { time_ms, lsn }, table.finalize())
+/// What an [`Event`] has of its member `source`.
+#[derive(Clone, Copy)]
+struct EventSource {
+    position: Position,
+    transaction: u64,
+    table: u32,
+}
+
+impl EventSource {
+    fn parse(source: &str) -> Self {
+        let [time_ms, lsn, transaction, name @ ..] =
+            json::pick(source, ["ts_ms", "lsn", "txId", "name", "db", "schema", "table"]).unwrap_or_default();
+        let mut table = crc32fast::Hasher::new();
+        name.iter().flatten().for_each(|part| table.update(part.as_bytes()));
+        let [time_ms, lsn, transaction] =
+            [time_ms, lsn, transaction].map(|number| number.and_then(|it| it.parse().ok()).unwrap_or_default());
+        Self { position: Position { time_ms, lsn }, transaction, table: table.finalize() }
+    }
 }

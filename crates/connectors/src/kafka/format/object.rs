@@ -17,6 +17,8 @@ use super::value::Conversion;
 
 /// What Debezium adds to a key when it routes several tables, such as the partitions of one, to one topic.
 const ROUTING_FIELD: &str = "__dbz__physicalTableIdentifier";
+/// The field in which flattened events name their operation. Other producers use it too, with other values.
+const OP_FIELD: &str = "__op";
 
 /// A message's key, its value, or a row in that, as JSON.
 #[derive(Clone, Copy)]
@@ -74,9 +76,10 @@ impl Reader {
         let Part { text, schema, .. } = part;
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
         let mut is_from_debezium = self.is_from_debezium || schema.is_flattened || arrays.is_from_debezium;
-        let mut noted_from = 0;
+        let (mut noted_from, mut has_op) = (0, false);
         part.members(|name, value| {
             is_from_debezium |= is_added_by_debezium(name, value);
+            has_op |= name == OP_FIELD;
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
                 unmatched_bytes += value.len();
                 if value != "null" {
@@ -107,11 +110,13 @@ impl Reader {
             values.push((self.presence(column, value, schema, arrays), value.unwrap_or_default()));
         }
         is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
+        // A flattened event has its key's columns, and no other operation than one of Debezium's.
+        let has_key = self.columns.key.iter().all(|&column| matcher.values[column].is_some());
+        let may_be_flattened = self.may_be_flattened && schema.fields.is_empty() && has_key && !has_op;
         for (column, (presence, _)) in values.iter_mut().enumerate() {
             let is_array = || self.columns.all[column].ty.element().is_some();
             *presence = match *presence {
                 Presence::NullOrOmitted if !is_from_debezium => {
-                    let may_be_flattened = self.may_be_flattened && schema.fields.is_empty();
                     let is_in_doubt = may_be_flattened && is_array() && arrays.may_be_omitted(column);
                     if is_in_doubt { Presence::NullUnlessLarge } else { Presence::Null }
                 }
@@ -277,7 +282,7 @@ fn is_text(ty: Type) -> bool {
 /// Whether a member is one that Debezium's transforms add to flattened events, or to keys.
 fn is_added_by_debezium(name: &str, value: &str) -> bool {
     match name {
-        "__op" => matches!(value, r#""c""# | r#""r""# | r#""u""# | r#""d""#),
+        OP_FIELD => matches!(value, r#""c""# | r#""r""# | r#""u""# | r#""d""#),
         "__deleted" | "__lsn" | "__txId" | "__ts_ms" | "__source_lsn" | "__source_ts_ms" | ROUTING_FIELD => true,
         _ => false,
     }

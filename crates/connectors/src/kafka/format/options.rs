@@ -45,6 +45,14 @@ pub enum BinaryMode {
     Hex,
 }
 
+/// A table's `REPLICA IDENTITY` upstream.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Identity {
+    Default,
+    /// The log has whole old rows, so a null array is NULL.
+    Full,
+}
+
 /// What is declared of one column.
 pub struct Declared {
     /// The unit of a number that stands for a timestamp, in nanoseconds.
@@ -70,8 +78,7 @@ pub struct Declarations {
     pub placeholder: Vec<u8>,
     /// Whether the producer may send a field's default in place of NULL, as Kafka Connect does unless told otherwise.
     pub replaces_nulls: bool,
-    /// Whether the table upstream has `REPLICA IDENTITY FULL`, so that a null array is NULL.
-    pub has_full_identity: bool,
+    pub identity: Option<Identity>,
     /// The position of a truncation. No event up to it counts.
     pub truncated_at: Option<Position>,
 }
@@ -111,15 +118,16 @@ impl Declarations {
         let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
         let placeholder = placeholder.strip_prefix("hex:").map_or(Ok(placeholder.into()), hex::decode).ok();
         let replaces_nulls = option(table, "replace_null_with_default").unwrap_or("true").to_lowercase().parse();
-        let has_full_identity = match option(table, "replica_identity").map(str::to_lowercase).as_deref() {
-            None | Some("default") => false,
-            Some("full") => true,
+        let identity = match option(table, "replica_identity").map(str::to_lowercase).as_deref() {
+            None => None,
+            Some("default") => Some(Identity::Default),
+            Some("full") => Some(Identity::Full),
             Some(_) => return Err(invalid("the option \"replica_identity\" must be default or full")),
         };
         let position =
             |text| Position::parse(text).ok_or_else(|| invalid("the option \"truncated_at\" must be ts_ms/lsn"));
         Ok(Self {
-            has_full_identity,
+            identity,
             is_from_debezium: DEBEZIUM_ONLY.iter().any(|name| option(table, name).is_some()),
             truncated_at: option(table, "truncated_at").map(position).transpose()?,
             columns: (0..table.columns.len()).map(declared).collect(),

@@ -35,4 +35,14 @@ impl Position {
     pub fn is_before(self, other: Self) -> bool {
         self != other && self.time_ms <= other.time_ms && self.lsn <= other.lsn
     }
+
+    /// Whether it is none of the positions that a `bound` has been [raised to](Self::raise_to).
+    pub fn exceeds(self, bound: Self) -> bool {
+        self.time_ms > bound.time_ms || self.lsn > bound.lsn
+    }
+
+    /// Makes each part at least that of `other`.
+    pub fn raise_to(&mut self, other: Self) {
+        *self = Self { time_ms: self.time_ms.max(other.time_ms), lsn: self.lsn.max(other.lsn) };
+    }
 }

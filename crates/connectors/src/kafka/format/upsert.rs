@@ -13,6 +13,9 @@ const DECLARE_TYPE: &str = "If the column is text[] or varchar[] upstream, the o
 #[derive(Default)]
 pub struct NullArrays {
     pub columns: Vec<usize>,
+    /// Those of them that are [`Presence::NullUnlessLarge`].
+    pub unless_large: Vec<usize>,
+    pub has_schema: bool,
     /// See [`Record::unmatched_bytes`].
     pub unmatched_bytes: usize,
     /// Whether the update came with its old row, as it does under `REPLICA IDENTITY FULL`.
@@ -20,6 +23,8 @@ pub struct NullArrays {
     /// Whether it is sure to be an update or a change of key, and whether it is the latter.
     pub replaces_row: bool,
     pub is_new_key: bool,
+    /// Whether it is a change of key that the table may have had. It then follows the deletions of its old key and of its new one.
+    pub may_be_repeated: bool,
     /// One of the columns that has had a large array in any row.
     pub once_large: Option<usize>,
     /// Whether anything shows that Debezium wrote it.
@@ -29,9 +34,15 @@ pub struct NullArrays {
 impl NullArrays {
     /// `was_logged` tells the columns whose old values are in the log. Debezium would have repeated those.
     pub fn of(record: &impl Record, was_logged: impl Fn(usize) -> bool) -> Self {
-        let nulls = record.with(Presence::NullOrOmitted).chain(record.with(Presence::NullUnlessLarge));
-        let columns = nulls.filter(|&column| !was_logged(column)).collect();
-        Self { columns, unmatched_bytes: record.unmatched_bytes(), ..Self::default() }
+        let unlogged = |presence| record.with(presence).filter(|&column| !was_logged(column));
+        let unless_large = Vec::from_iter(unlogged(Presence::NullUnlessLarge));
+        Self {
+            columns: unlogged(Presence::NullOrOmitted).chain(unless_large.iter().copied()).collect(),
+            unless_large,
+            has_schema: record.has_schema(),
+            unmatched_bytes: record.unmatched_bytes(),
+            ..Self::default()
+        }
     }
 }
 

@@ -1,0 +1,13 @@
+# Deleting the row with key 0 blocked its table
+
+- **Showed as.** A false reject about `REPLICA IDENTITY USING INDEX`: without schemas, beside a `NOT NULL` column with a default; and when Debezium
+  repeated the deletion.
+- **Found by.** A tester of the connectors, a model.
+- **Cause.** The default that Debezium makes up passed for a logged value. And a repeat was known only by the latest position, which a later commit
+  with a lower `lsn` had replaced.
+- **Fix.** Values count as those of a unique index only if just one other row has them (`kafka/holders.rs`), and not if an identity is declared. An
+  event is sure to be new only above the highest time or `lsn` so far.
+- **Also checked.** Rows of the same batch; a restart before the repeat; a real `USING INDEX` without schemas, which is still rejected.
+- **Cost.** Without schemas, such a deletion scans the table until it has found two rows with the defaults.
+- **Tests.** `test_without_schemas_the_deletion_of_key_zero_is_doubted_only_if_it_names_one_other_row`,
+  `test_a_repeated_deletion_blocks_nothing_though_a_later_commit_wrote_first`.
