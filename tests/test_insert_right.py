@@ -71,6 +71,33 @@ def test_a_copy_from_files_goes_by_the_same_rule(cluster, tmp_path):
         ana.execute(f"COPY t FROM '{tmp_path}/rows.csv' (FORMAT csv)")
 
 
+@pytest.mark.parametrize("then", ["DELETE FROM pay", "TRUNCATE pay"])
+def test_no_later_statement_hides_that_a_key_was_taken(cluster, then):
+    cluster.sql("GRANT DELETE, TRUNCATE ON pay TO ana")
+    with refused("23505"):
+        team.log_in(cluster, "ana").execute(f"BEGIN; INSERT INTO pay VALUES (1, 'new'); {then}; COMMIT")
+    assert cluster.value(UNCHANGED) == "confidential"
+
+
+def test_a_key_must_stay_free_although_its_row_is_deleted_again(cluster):
+    cluster.sql("GRANT DELETE ON pay TO ana")
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN; INSERT INTO pay VALUES (2, 'new'); DELETE FROM pay")
+    cluster.sql("INSERT INTO pay VALUES (2, 'first')")
+    with refused("23505"):
+        ana.execute("COMMIT")
+    assert cluster.value("SELECT count(*) FROM pay") == 2
+
+
+@pytest.mark.parametrize("rows", [200, 5000])
+def test_an_insert_of_any_size_may_not_repeat_a_key(launch, monkeypatch, rows):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster = team.set_up(launch(workers=1, memory="128MiB"), team.TABLES, "GRANT INSERT ON pay TO ana")
+    insert = f"INSERT INTO pay SELECT 10 + n % {rows - 10}, repeat('x', 4000) FROM generate_series(1, {rows}) n"
+    with refused("23505"):
+        team.log_in(cluster, "ana").execute(insert)
+
+
 def stream(worker, producer, first, *batches):
     """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error."""
     options = flight.FlightCallOptions(headers=[(b"authorization", basic("ana", team.PASSWORD).encode())], timeout=60)

@@ -282,3 +282,13 @@ def test_a_block_deletes_rows_and_inserts_any_number(launch):
 
 def test_control_a_block_truncates_and_inserts_as_many(launch):
     reload(launch, "TRUNCATE model")
+
+
+@pytest.mark.parametrize("rows", [50, 5000])
+def test_a_block_of_any_size_replaces_a_row_beside_a_new_serial_number(launch, rows):
+    cluster = launch(workers=1, memory="128MiB")
+    cluster.sql("CREATE TABLE log (pad text); CREATE TABLE t (id serial PRIMARY KEY, pad text)")
+    cluster.sql("INSERT INTO t (pad) VALUES ('old')")
+    fill = [f"INSERT INTO log SELECT repeat('x', 1000) FROM generate_series(1, {rows})"] * 3
+    cluster.sql("BEGIN", *fill, "INSERT INTO t VALUES (DEFAULT, repeat('x', 2000000)), (1, 'newer')", "COMMIT")
+    assert cluster.sql("SELECT length(pad) FROM t ORDER BY id") == [(5,), (2000000,)]

@@ -11,8 +11,8 @@ mod transaction;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, RwLock};
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use serde::{Deserialize, Serialize};
@@ -142,6 +142,22 @@ impl Put {
             }
         }
         Ok(())
+    }
+
+    /// An insertion's rows whose keys must be free, and then the others.
+    pub fn generated_apart(self) -> Result<Vec<Self>> {
+        if !self.generated.contains(&true) {
+            return Ok(vec![Self { generated: Vec::new(), ..self }]);
+        } else if !self.generated.contains(&false) {
+            return Ok(vec![self]);
+        }
+        let part = |is_generated: bool| {
+            let is_in_part = BooleanArray::from_iter(self.generated.iter().map(|&it| it == is_generated));
+            let rows = filter_record_batch(&self.rows, &is_in_part)?;
+            let generated = vec![true; if is_generated { rows.num_rows() } else { 0 }];
+            Ok(Self { generated, binding: self.binding.clone(), ..Self::new(self.table, rows) })
+        };
+        [true, false].into_iter().map(part).collect()
     }
 
     /// One or more insertions into the same columns of one table, as one.

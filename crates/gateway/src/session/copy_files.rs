@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Cluster, Read};
-use seamline_core::write::Put;
+use seamline_core::write::{Put, may_not_replace};
 use seamline_core::{PeerAddress, RelationId, Result, SqlState};
 use seamline_sql::CopyFiles;
 use serde::de::DeserializeOwned;
@@ -37,13 +37,16 @@ impl Session {
     async fn stage_files(&mut self, plan: &Plan, files: &[File]) -> Result<Load> {
         let mut load = self.begin_load(&plan.target).await?;
         if !plan.target.needs_serials() {
-            load.rows = read_side_by_side(&*self.cluster, plan, files, load.staging.id).await.map_err(interrupted)?;
+            let staging = load.stagings[0].0.id;
+            load.rows = read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
             if plan.target.key().is_empty() {
                 return Ok(load);
             }
-            let keys = count(&*self.cluster, load.staging.id).await.map_err(interrupted)?;
+            let keys = count(&*self.cluster, staging).await.map_err(interrupted)?;
             if keys == load.rows {
                 return Ok(load);
+            } else if load.binding.only_adds() {
+                return Err(may_not_replace());
             }
             let repeats = std::mem::take(&mut load.rows) - keys;
             self.notice(format!(

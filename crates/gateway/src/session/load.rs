@@ -70,11 +70,11 @@ impl Drop for Staging {
 
 /// The rows that one `COPY` or `INSERT` has staged.
 pub struct Load {
-    pub staging: Staging,
+    /// One or two, each with whether its keys [must be free](Put::generated).
+    pub stagings: Vec<(Staging, bool)>,
     pub table: RelationId,
     pub relation: Arc<Relation>,
     pub binding: Binding,
-    pub has_generated_keys: bool,
     pub rows: u64,
 }
 
@@ -88,7 +88,7 @@ impl Session {
         self.check_load(target.table)?;
         let staging = Staging::create(&self.cluster, &target.relation, self.holds_changes()).await?;
         let Target { table, relation, binding, .. } = target.clone();
-        Ok(Load { staging, table, relation, has_generated_keys: binding.only_adds(), binding, rows: 0 })
+        Ok(Load { stagings: vec![(staging, binding.only_adds())], table, relation, binding, rows: 0 })
     }
 
     /// Stages rows after all earlier ones, and gives them their serial numbers.
@@ -96,14 +96,35 @@ impl Session {
         let (rows, parts) = (put.rows.num_rows(), batches::charge(&put.rows, 0) / part_bytes());
         let step = rows.div_ceil(parts.max(1)).max(1);
         for start in (0..rows).step_by(step) {
-            let part = Put { rows: put.rows.slice(start, step.min(rows - start)), ..put.clone() };
+            let len = step.min(rows - start);
+            let generated = put.generated.get(start..start + len).unwrap_or_default().to_vec();
+            let part =
+                Put { generated, binding: put.binding.clone(), ..Put::new(put.table, put.rows.slice(start, len)) };
             self.recent = None;
             let Write::Put(mut part) = self.with_serials(part).await? else { unreachable!("it stays a put") };
             load.binding.merge(std::mem::take(&mut part.binding));
-            load.has_generated_keys |= !std::mem::take(&mut part.generated).is_empty();
-            load.rows += Staging::write(&*self.cluster, Write::Put(Put { table: load.staging.id, ..part })).await?;
+            for Put { rows, generated, .. } in part.generated_apart()? {
+                let mut part = Put::new(self.staging_for(load, !generated.is_empty()).await?, rows);
+                // No serial number comes twice, but a client's own keys may.
+                if load.binding.only_adds() {
+                    (part.generated, part.binding) = (generated, Binding::to_free_keys());
+                }
+                load.rows += Staging::write(&*self.cluster, Write::Put(part)).await?;
+            }
         }
         Ok(())
+    }
+
+    /// A load's staging table for the keys that `must_be_free`, or else for the others.
+    async fn staging_for(&mut self, load: &mut Load, must_be_free: bool) -> Result<RelationId> {
+        if load.rows == 0 {
+            load.stagings[0].1 = must_be_free;
+        } else if load.stagings.iter().all(|it| it.1 != must_be_free) {
+            let staging = Staging::create(&self.cluster, &load.relation, self.holds_changes()).await?;
+            // Those that must be free come last, so that the commit compares them with the others too.
+            load.stagings.insert(usize::from(must_be_free), (staging, must_be_free));
+        }
+        Ok(load.stagings.iter().find(|it| it.1 == must_be_free).expect("found or added").0.id)
     }
 
     /// Applies or holds a load, and returns its number of rows.

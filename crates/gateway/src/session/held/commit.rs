@@ -344,9 +344,9 @@ async fn one_write(
 
 /// Adds each table's steps and puts to `all`. One put alone stays a put, which costs an epoch the least.
 fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
-    for (table, (steps, puts)) in parts {
+    for (table, (steps, put)) in parts {
         all.steps.extend((!steps.is_empty()).then_some((table, steps)));
-        all.puts.extend(puts);
+        all.puts.extend(put);
     }
     let is_one_put = all.command.is_none()
         && all.bulk.is_empty()

@@ -157,8 +157,7 @@ impl Held {
         let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
         // Only the search for free serial numbers reads it, and that knows the transaction's keys.
         if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
-            let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
-            tables.insert(id, nothing.table(self.layers(id)).await?);
+            tables.insert(id, Table { bulk: Vec::new(), ..self.without_log(&catalog, id).await? });
         }
         for &id in read {
             self.statements_before_read = self.statements;
@@ -192,6 +191,14 @@ impl Held {
                 writes.table(layers).await
             }
         }
+    }
+
+    /// The same without the rows that it has in memory, which then need no index.
+    async fn without_log(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
+        let writes = self.write_sets.get(&(id, self.origin(id).since));
+        let bulk = writes.into_iter().flat_map(WriteSet::bulk).cloned().collect();
+        let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
+        Ok(Table { bulk, ..nothing.table(self.layers(id)).await? })
     }
 
     /// The write set for a statement with this `binding`, after so many `savepoints`.
@@ -240,7 +247,8 @@ impl Held {
     /// statement has truncated or dropped their table.
     fn rests_on_committed_rows(&self, key @ (_, since): (RelationId, usize), writes: &WriteSet) -> bool {
         let mut spills = self.spills.get(&key).into_iter().flatten();
-        since == 0 && (writes.has_read() || writes.bulk().next().is_some() || spills.any(|it| it.replaced.is_some()))
+        let is_checked = |spill: &Spill| spill.replaced.is_some() || spill.has_generated_keys;
+        since == 0 && (writes.has_read() || writes.bulk().next().is_some() || spills.any(is_checked))
     }
 
     /// What it has spilled of a table's present rows.

@@ -64,10 +64,10 @@ impl Session {
 
     /// Holds a bulk load, as one more layer.
     pub(in crate::session) async fn hold_load(&mut self, load: Load) -> Result<()> {
-        let Load { staging, table, relation, binding, has_generated_keys, .. } = load;
+        let Load { stagings, table, relation, binding, .. } = load;
         self.recent = None;
         let commit = self.snapshot().await?;
-        staging.check(commit.catalog())?;
+        stagings.iter().try_for_each(|(staging, _)| staging.check(commit.catalog()))?;
         let catalog = self.transaction().held.catalog(commit.catalog()).await?;
         binding.check(&catalog)?;
         self.transaction().held.check_bulk_columns(&catalog, table)?;
@@ -78,8 +78,11 @@ impl Session {
         self.recent = None;
         self.spill(key).await?;
         let held = &mut self.transaction().held;
-        let spill = Spill { staging, relation, changes, savepoints, has_generated_keys, replaced: None };
-        held.spills.entry(key).or_default().push(spill);
+        for (staging, has_generated_keys) in stagings {
+            let spill =
+                Spill { staging, relation: relation.clone(), changes, savepoints, has_generated_keys, replaced: None };
+            held.spills.entry(key).or_default().push(spill);
+        }
         held.expect_loads(savepoints);
         Ok(())
     }

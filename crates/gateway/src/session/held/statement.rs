@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read, Snapshot};
-use seamline_core::write::{Action, Dml, Put, Write};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
+use seamline_core::write::{Action, Dml, Put, Write, may_not_replace};
+use seamline_core::{Catalog, Changes, Error, RelationId, Result, SqlState, batches};
 use seamline_sql::{Explain, Serials, Statement};
 
 use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
@@ -214,15 +214,18 @@ impl Session {
         write.binding().check(&catalog)?;
         write.tables().into_iter().try_for_each(|table| self.transaction().held.check_bulk_columns(&catalog, table))?;
         match write {
-            Write::Put(put) => self.hold_put(put, &catalog).await,
+            Write::Put(put) => self.hold_put(put, &catalog, commit).await,
             Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await,
             Write::Replay(_) | Write::Transaction(_) => unreachable!("a statement is a put or a DML statement"),
         }
     }
 
-    async fn hold_put(&mut self, mut put: Put, catalog: &Catalog) -> Result<RecordBatch> {
+    async fn hold_put(&mut self, mut put: Put, catalog: &Catalog, commit: Arc<dyn Snapshot>) -> Result<RecordBatch> {
         let rows = put.rows.clone();
         self.transaction().held.reserve(batches::charge(&rows, 0)).await?;
+        if put.binding.only_adds() {
+            self.check_keys_are_free(&put, catalog, commit).await?;
+        }
         let savepoints = self.begin_change();
         let binding = take(&mut put.binding);
         if binding.only_adds() {
@@ -230,6 +233,18 @@ impl Session {
         }
         let writes = self.transaction().held.write_set(catalog, put.table, binding, savepoints);
         writes.insert(savepoints, put).map(|()| rows)
+    }
+
+    /// Fails if a put would replace a row as of `commit`, whatever later statements do to that row. The commit checks again, and
+    /// alone compares with the rows of a transaction that has only inserted, as those have no index.
+    async fn check_keys_are_free(&mut self, put: &Put, catalog: &Catalog, commit: Arc<dyn Snapshot>) -> Result<()> {
+        let (held, id, rows) = (&mut self.transaction().held, put.table, Changes::of(&put.rows, 1));
+        let table = match held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_dml) {
+            true => held.table(catalog, id).await?,
+            false => held.without_log(catalog, id).await?,
+        };
+        let is_taken = self.evaluate(async move { table.has_key_of(&commit, &rows).await }).await?;
+        if is_taken { Err(may_not_replace()) } else { Ok(()) }
     }
 
     async fn hold_edit(

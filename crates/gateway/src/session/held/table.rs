@@ -73,9 +73,8 @@ impl Table {
         let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
         let needs_whole_rows = is_altered || !self.bulk.is_empty();
         // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
-        let filter = match is_altered {
-            true => std::mem::take(&mut selection).filter,
-            false if needs_whole_rows => self.before_bulk(&mut selection),
+        let filter = match needs_whole_rows {
+            true => self.keep_key_facts(&mut selection),
             false => selection.filter.take_if(|filter| filter.can_fail() && !self.own.is_empty()),
         };
         let fetched = match needs_whole_rows {
@@ -122,8 +121,8 @@ impl Table {
         Ok(rows)
     }
 
-    /// Leaves in a selection what holds before the bulk statements too: its facts about the key. Returns its filter.
-    fn before_bulk(&self, selection: &mut Selection) -> Option<Expr> {
+    /// Leaves in a selection what holds before alterations and bulk statements too: its facts about the key. Returns its filter.
+    fn keep_key_facts(&self, selection: &mut Selection) -> Option<Expr> {
         for facts in [&mut selection.pins, &mut selection.floors, &mut selection.ceilings] {
             facts.retain(|fact| self.relation.key().contains(&fact.column));
         }
@@ -145,6 +144,24 @@ impl Table {
             }
         }
         Ok(found)
+    }
+
+    /// Whether it has the key of any of these `rows`, or they have one twice.
+    pub async fn has_key_of(&self, snapshot: &Arc<dyn Snapshot>, rows: &Changes) -> Result<bool> {
+        let (key, keys) = (self.relation.key(), self.own.keys_of(rows)?);
+        let distinct = BTreeSet::from_iter(&keys);
+        if distinct.len() < keys.len() || !self.own.get(&keys)?.added().is_empty() {
+            return Ok(true);
+        }
+        for selection in lookups(key, &rows.project(key)) {
+            let mut parts = select_all(self.committed_rows(snapshot, selection, key.into()).await?);
+            while let Some(part) = parts.try_next().await? {
+                if self.own.encode_keys(&part)?.iter().any(|key| distinct.contains(key)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The selected rows that the transaction has written. That the others are not selected will hold at its commit.

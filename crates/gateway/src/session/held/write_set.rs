@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, Decimal128Array};
-use arrow::compute::filter_record_batch;
+use arrow::array::Decimal128Array;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::ipc::column_bytes;
@@ -28,8 +27,8 @@ const SMALL_INSERT_BYTES: usize = 1 << 20;
 /// About the bytes that an array takes beside its values.
 const BYTES_PER_ARRAY: usize = 256;
 
-/// What makes a table's writes: steps for the keys that were read first, and puts for the others.
-pub type Finished = (Vec<Step>, Vec<Put>);
+/// What makes a table's writes: steps for the keys that were read first, and a put for the others.
+pub type Finished = (Vec<Step>, Option<Put>);
 
 #[derive(Clone)]
 pub struct WriteSet {
@@ -162,11 +161,11 @@ impl WriteSet {
         self.log = log.collect();
         (self.recomputed, self.computed_columns) = Default::default();
         self.recount();
-        if puts.is_empty() { Ok(puts) } else { generated_apart(Put::concat(&{ puts })?) }
+        if puts.is_empty() { Ok(puts) } else { Put::concat(&{ puts })?.generated_apart() }
     }
 
     /// Takes out the resulting rows of a table with a key, whatever has written them. Those that rest on the rows that they
-    /// replace come with the digest of those. Only deletions remain.
+    /// replace come with the digest of those. Only deletions remain, after the insertions of those keys that must be free.
     pub fn spill_rows(&mut self, table: RelationId) -> Result<Vec<(Put, Option<Digest>)>> {
         let index = self.take_index()?;
         let unindexed = &self.log[index.entries..];
@@ -186,15 +185,15 @@ impl WriteSet {
         inserted.generated =
             keys.iter().filter(|key| !read_keys.contains(*key)).map(|key| generated.contains(key)).collect();
 
-        let rest = Effect {
-            read: having(&read, &|key| deleted_keys.contains(key))?,
-            written: having(&deleted, &|key| !generated.contains(key))?,
-            step: None,
-        };
-        self.log = Vec::from_iter((!rest.written.is_empty()).then_some((0, Entry::Dml(rest, None))));
+        let free = having(&deleted, &|key| generated.contains(key))?;
+        let claims = Put { generated: vec![true; free.len()], ..Put::new(table, free.to_batch()) };
+        let rest = Effect { read: having(&read, &|key| deleted_keys.contains(key))?, written: deleted, step: None };
+        let made = self.log.last().map_or(0, |(made, _)| *made);
+        self.log = Vec::from_iter((!free.is_empty()).then_some((made, Entry::Insert(claims))));
+        self.log.extend((!rest.written.is_empty()).then_some((made, Entry::Dml(rest, None))));
         (self.recomputed, self.computed_columns) = Default::default();
         self.recount();
-        let puts = generated_apart(inserted)?.into_iter().map(|put| (put, None)).chain([(computed, Some(replaced))]);
+        let puts = inserted.generated_apart()?.into_iter().map(|put| (put, None)).chain([(computed, Some(replaced))]);
         Ok(puts.filter(|(put, _)| put.rows.num_rows() > 0).collect())
     }
 
@@ -356,7 +355,7 @@ impl WriteSet {
         } else if self.size.dmls == 0 {
             let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
             let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
-            return Ok((Vec::new(), vec![Put { table, ..all }]));
+            return Ok((Vec::new(), Some(Put { table, ..all })));
         }
         let index = self.take_index()?;
         let unindexed = &self.log[index.entries..];
@@ -364,19 +363,16 @@ impl WriteSet {
         let read = self.read();
         let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
 
+        // A row that was inserted and then deleted has replaced any row with its key, or else its key must still be free.
         let unread = rows.select(|key| !read_keys.contains(key))?;
-        let columns = Vec::from_iter(0..self.relation.columns.len());
-        let mut inserts = Put::new(table, unread.added().project(&columns).to_batch());
-        if !generated.is_empty() {
-            inserts.generated = rows.keys_of(&unread.added())?.iter().map(|key| generated.contains(key)).collect();
+        let unread = if self.relation.key().is_empty() { unread.added() } else { unread };
+        let mut put = Put::new(table, unread.project(&Vec::from_iter(0..self.relation.columns.len())).to_batch());
+        if unread.weights.contains(&-1) {
+            put.deletes = unread.weights.iter().map(|&weight| weight < 0).collect();
         }
-        // A row that was inserted and then deleted has replaced any row with its key, unless that key was made up for it.
-        let deleted = unread.negated().added();
-        let has_replaced = |key: &RowKey| !self.relation.key().is_empty() && !generated.contains(key);
-        let deleted = deleted.filter(&rows.keys_of(&deleted)?.iter().map(has_replaced).collect());
-        let deletes =
-            Put { deletes: vec![true; deleted.len()], ..Put::new(table, deleted.project(&columns).to_batch()) };
-        let puts = [inserts, deletes].into_iter().filter(|put| put.rows.num_rows() > 0).collect();
+        if !generated.is_empty() {
+            put.generated = rows.keys_of(&unread)?.iter().map(|key| generated.contains(key)).collect();
+        }
 
         let mut recomputed = std::mem::take(&mut *self.recomputed.lock());
         recomputed.retain(|key| read_keys.contains(key));
@@ -389,7 +385,7 @@ impl WriteSet {
             let fixed = Step { rows: rows.get(&rows.keys_of(&expected)?)?, operation: Operation::Put };
             steps.extend([Step { rows: expected, operation: Operation::Expect }, fixed]);
         }
-        Ok((steps, puts))
+        Ok((steps, (!unread.is_empty()).then_some(put)))
     }
 
     /// All that the log does to `keys`.
@@ -408,24 +404,6 @@ impl WriteSet {
         }
         Ok(steps)
     }
-}
-
-/// An insertion's rows that have generated keys, and then the others.
-fn generated_apart(put: Put) -> Result<Vec<Put>> {
-    if !put.generated.contains(&true) {
-        return Ok(vec![Put { generated: Vec::new(), ..put }]);
-    } else if !put.generated.contains(&false) {
-        return Ok(vec![put]);
-    }
-    let part = |is_generated: bool| {
-        let rows = filter_record_batch(
-            &put.rows,
-            &BooleanArray::from_iter(put.generated.iter().map(|&it| it == is_generated)),
-        )?;
-        let generated = vec![true; if is_generated { rows.num_rows() } else { 0 }];
-        Ok(Put { generated, ..Put::new(put.table, rows) })
-    };
-    [true, false].into_iter().map(part).collect()
 }
 
 impl Size {
