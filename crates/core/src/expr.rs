@@ -133,6 +133,17 @@ impl Selection {
     }
 }
 
+/// What to read of a relation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// A table or a view, or [`crate::RelationId::OFFSETS`].
+    pub relation: crate::RelationId,
+    /// The rows, in terms of all its columns.
+    pub selection: Selection,
+    /// The columns to return.
+    pub columns: Vec<usize>,
+}
+
 /// A column, and a few values: as a rule, the only ones that it can have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {

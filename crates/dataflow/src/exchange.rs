@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::write::{BulkWrite, Dml, Step, Ticket};
+use seamline_core::write::{BulkWrite, Dml, Seen, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
@@ -154,7 +154,7 @@ impl Arrived {
 /// What one worker needs of a [`Transaction`](seamline_core::write::Transaction) to vote on it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Share {
-    pub predicates: Vec<Dml>,
+    pub reads: Vec<Seen>,
     pub bulk: Vec<BulkWrite>,
     /// The steps, each with just the keys that this worker owns.
     pub steps: BTreeMap<RelationId, Vec<Step>>,

@@ -27,7 +27,7 @@ pub use self::status::{
 use crate::catalog::Relation;
 use crate::clock::Uptime;
 pub use crate::command::{Command, Outcome};
-use crate::expr::Selection;
+pub use crate::expr::Read;
 use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};
 use crate::{Catalog, Changes, Epoch, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
@@ -255,17 +255,6 @@ impl Default for Sample {
         let rows = Changes { columns: Vec::new(), weights: Vec::new().into() };
         Self { rows, relation_rows: 0, is_beyond_memory: false }
     }
-}
-
-/// What to read of a relation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Read {
-    /// A table or a view, or [`RelationId::OFFSETS`].
-    pub relation: RelationId,
-    /// The rows, in terms of all its columns.
-    pub selection: Selection,
-    /// The columns to return.
-    pub columns: Vec<usize>,
 }
 
 /// Resolves to the first commit that covers a batch.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::digest::Digest;
 pub use self::row_map::{RowKey, RowMap};
-pub use self::transaction::{BulkWrite, Layer, Operation, Step, Transaction, concurrent_update, passing};
+pub use self::transaction::{BulkWrite, Layer, Operation, Seen, Step, Transaction, concurrent_update, passing};
 use crate::binding::Binding;
 use crate::catalog::Relation;
 use crate::expr::{Expr, Selection};
@@ -51,8 +51,8 @@ impl Write {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => vec![put.table],
             Self::Dml(dml) => vec![dml.table],
-            Self::Transaction(Transaction { predicates, bulk, steps, puts, .. }) => {
-                let others = predicates.iter().map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
+            Self::Transaction(Transaction { bulk, steps, puts, .. }) => {
+                let others = puts.iter().map(|put| put.table);
                 steps.keys().copied().chain(others).chain(bulk.iter().map(BulkWrite::table)).collect()
             }
         }

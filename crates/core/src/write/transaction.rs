@@ -19,16 +19,16 @@ use super::row_map::RowMap;
 use super::{ConflictUpdate, Digest, Dml, Put, Ticket};
 use crate::binding::Binding;
 use crate::command::Command;
-use crate::expr::{Compiler, Expr};
-use crate::{Changes, Error, RelationId, Result, SqlState};
+use crate::expr::{Compiler, Expr, Read};
+use crate::{Changes, Epoch, Error, RelationId, Result, SqlState};
 
 /// The writes of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Transaction {
-    /// It must include the [columns](crate::binding::Premise::columns) of the tables that have steps.
+    /// It must include the [columns](crate::binding::Premise::columns) of the tables that have steps, and of what it has read.
     pub binding: Binding,
-    /// Deletions that are only tried, before all else, to see that they match the promised number of rows. They find phantoms.
-    pub predicates: Vec<Dml>,
+    /// What it has read, if it is serializable. These are checked before all else.
+    pub reads: Vec<Seen>,
     /// What has too many rows for its session to hold. These run in order, before the steps and the puts.
     pub bulk: Vec<BulkWrite>,
     /// What it does to the rows that it has read, in order for each table.
@@ -46,6 +46,17 @@ pub struct Transaction {
     /// Where the worker that admitted it leaves the count of each bulk statement, for its session.
     #[serde(skip)]
     pub bulk_counts: Arc<Mutex<Vec<u64>>>,
+}
+
+/// Some committed rows that a transaction has read. It fails with `CONFLICT` unless the same read would still give them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// Of a table or a materialized view. For a view, the transaction should have a command, and so an epoch to itself.
+    pub read: Read,
+    /// The commit that was read.
+    pub epoch: Epoch,
+    /// That of the rows, unless they are too many to compare. Without it, any change to the relation is a conflict.
+    pub digest: Option<Digest>,
 }
 
 /// A part of a transaction whose rows the owners find themselves.

@@ -95,6 +95,8 @@ pub struct Dataflow {
     catalog: Catalog,
     graphs: Graphs,
     state: State,
+    /// The commit that it has resumed from.
+    start: Epoch,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -137,6 +139,7 @@ impl Dataflow {
             catalog: Catalog::default(),
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
+            start,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -330,6 +333,8 @@ impl Dataflow {
             state,
             stages: &self.stages,
             reservations: &self.reservations,
+            start: self.start,
+            behind: self.views.iter().filter(|(_, view)| view.build.is_some()).map(|(&id, _)| id).collect(),
             barrier,
         };
         let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;

@@ -14,6 +14,7 @@ mod generated;
 mod layers;
 mod outbox;
 mod put;
+mod reads;
 mod replay;
 mod reservations;
 mod rest;
@@ -29,7 +30,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::write::{Action, BulkWrite, Dml, Put, Replay, Transaction, Write, may_not_replace};
-use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
+use seamline_core::{Barrier, Catalog, Changes, Epoch, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, retry};
 use tokio::time::Instant;
 
@@ -63,6 +64,10 @@ pub(crate) struct Writer<'a> {
     pub state: &'a State,
     pub stages: &'a Stages,
     pub reservations: &'a Reservations,
+    /// The commit that this generation began with.
+    pub start: Epoch,
+    /// The views that lack changes of earlier epochs, as they are unfinished or trail.
+    pub behind: BTreeSet<RelationId>,
     pub barrier: &'a Barrier,
 }
 
@@ -176,7 +181,7 @@ impl<'a> Writer<'a> {
                     let verdict = self.transact(&share, turn, &mut resolved, searches, &mut dml_changed_bytes).await?;
                     self.reservations.conclude(share.ticket, &verdict);
                     if verdict.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
-                        self.reservations.reserve(&share, self.state)?;
+                        self.reservations.reserve(&share, self.state, self.catalog)?;
                     } else if let Ok(counts) = &verdict {
                         let mut all = share.row_counts.clone();
                         let statements = share.bulk.iter().filter(|write| matches!(write, BulkWrite::Dml(_)));
@@ -557,8 +562,8 @@ impl<'a> Writer<'a> {
                     frames.iter_mut().for_each(|frame| frame.dmls.push(dml.clone()));
                 }
                 // Nothing can refuse it any more.
-                Write::Transaction(Transaction { predicates, bulk, steps, puts, .. })
-                    if predicates.is_empty()
+                Write::Transaction(Transaction { reads, bulk, steps, puts, .. })
+                    if reads.is_empty()
                         && bulk.is_empty()
                         && steps.is_empty()
                         && puts.iter().all(|put| put.generated.is_empty()) =>

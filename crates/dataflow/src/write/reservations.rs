@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::write::{BulkWrite, RowMap, Ticket, Write};
-use seamline_core::{Changes, Error, RelationId, Result, SqlState};
+use seamline_core::write::{BulkWrite, RowMap, Seen, Ticket, Write};
+use seamline_core::{Catalog, Changes, Error, RelationId, Result, SqlState};
 use seamline_store::State;
 use tokio::time::Instant;
 
 use crate::exchange::Share;
 use crate::graph::rows_of;
+use crate::selection::pinned_keys;
 
 /// The most rows of a table that are reserved one by one. A transaction with more reserves the table.
 const MAX_ROWS: u64 = 4096;
@@ -93,9 +94,17 @@ impl Reservations {
     }
 
     /// Reserves the rows of a transaction that has met a conflict, if it has asked for that.
-    pub(super) fn reserve(&self, share: &Share, state: &State) -> Result<()> {
+    pub(super) fn reserve(&self, share: &Share, state: &State, catalog: &Catalog) -> Result<()> {
         let Some((ticket, lifetime)) = share.ticket.zip(share.reserve_for) else { return Ok(()) };
-        let (mut tables, mut keys) = (Vec::from_iter(share.bulk.iter().map(stored_table)), BTreeMap::new());
+        let (mut tables, mut keys) =
+            (Vec::from_iter(share.bulk.iter().map(stored_table)), BTreeMap::<_, (_, RowMap)>::new());
+        let mut add = |table, rows: &Changes| {
+            let layout = state.trace(rows_of(table)).layout().clone();
+            let key = layout.key_columns();
+            let types = Vec::from_iter(key.iter().map(|&column| layout.types()[column].clone()));
+            let none = RowMap::new(&types, (0..key.len()).collect())?;
+            keys.entry(table).or_insert((key, none)).1.put(rows)
+        };
         for (&table, &rows) in &share.row_counts {
             let Some(steps) = share.steps.get(&table) else { continue };
             if rows > MAX_ROWS {
@@ -104,10 +113,17 @@ impl Reservations {
             }
             let layout = state.trace(rows_of(table)).layout().clone();
             let key = layout.key_columns();
-            let types = Vec::from_iter(key.iter().map(|&column| layout.types()[column].clone()));
-            let mut own = RowMap::new(&types, (0..key.len()).collect())?;
-            steps.iter().try_for_each(|step| own.put(&step.rows.project(&key)))?;
-            keys.insert(table, (key, own));
+            // A worker that owns none of the keys pauses the table's streams too.
+            add(table, &layout.nothing().project(&key))?;
+            steps.iter().try_for_each(|step| add(table, &step.rows.project(&key)))?;
+        }
+        for Seen { read, .. } in &share.reads {
+            let is_table = catalog.get(read.relation).is_some_and(|it| it.view().is_none());
+            match pinned_keys(&read.selection, state.trace(rows_of(read.relation)).layout(), MAX_ROWS as usize) {
+                Some(rows) if is_table => add(read.relation, &rows)?,
+                _ if tables.contains(&read.relation) => {}
+                _ => tables.extend(catalog.with_all_upstream(read.relation)),
+            }
         }
         let (commits_left, since) = (COMMITS_UNTIL_TOLD, Instant::now());
         let is_long_past = |last: &Pause| last.length.is_some_and(|length| last.began.elapsed() > 2 * length);

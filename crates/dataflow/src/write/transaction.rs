@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, BulkWrite, Operation, RowMap, Step, Transaction};
+use seamline_core::write::{Action, BulkWrite, Operation, RowMap, Seen, Step, Transaction};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_store::{Key, Sorted, State, Trace, retry};
 
@@ -22,9 +22,9 @@ use crate::selection::Selector;
 
 /// Each worker's share of a transaction.
 pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchange) -> Vec<Share> {
-    let Transaction { predicates, bulk, puts, postponements, .. } = transaction;
+    let Transaction { reads, bulk, puts, postponements, .. } = transaction;
     let blank = Share {
-        predicates: predicates.clone(),
+        reads: reads.clone(),
         bulk: bulk.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
@@ -74,12 +74,7 @@ impl Writer<'_> {
         searches: &mut Searches,
         dml_changed_bytes: &mut usize,
     ) -> Result<Result<Vec<u64>>> {
-        let mut tried = Ok(());
-        // All are tried, so that their searches run at the same time.
-        for predicate in &share.predicates {
-            let changes = resolved.changes.entry(predicate.table).or_default();
-            tried = tried.and(self.dml(predicate, turn, changes, searches, BytesTaken::default()).await?.map(drop));
-        }
+        let mut tried = self.check_reads(&share.reads, turn, resolved, searches).await?;
         if let Err(error) = tried {
             return Ok(Err(error));
         }
@@ -126,6 +121,9 @@ impl Writer<'_> {
             parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop()));
         }
         // A postponed transaction needs its finished searches again, however long the others take.
+        for Seen { read, .. } in &share.reads {
+            searches.conclude(read.relation, &read.selection.filter, &tried, self.barrier.at);
+        }
         for write in &share.bulk {
             if let BulkWrite::Dml(dml) = write
                 && let Action::Delete(selection) | Action::Update(selection, _) = &dml.action

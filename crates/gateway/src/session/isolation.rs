@@ -1,44 +1,49 @@
-//! `REPEATABLE READ` and `SERIALIZABLE` in a string or a pipeline.
+//! `REPEATABLE READ` and `SERIALIZABLE` outside a block.
 //!
-//! Its queries all read one epoch, and its writes are checked against the rows of a later one, at which they commit. Nothing
-//! checks at the commit what a query has read, so no point in time would do for both.
+//! A transaction's queries read one epoch for as long as it has written no rows. Its writes take effect at a later one. So all that it
+//! reads of committed rows goes into its [read set](super::held::Held::reads), whatever statement reads it, and no later one takes it out.
 //!
-//! > Of the relations that others can see, an isolated transaction either queries some or writes to some.
+//! > An isolated transaction commits only if all its reads would still give the same rows.
+//!
+//! A statement that is alone and has no query needs none of this, as the rows' owners run it whole.
 
 use std::sync::Arc;
 
 use seamline_core::cluster::Snapshot;
-use seamline_core::{RelationId, Result};
+use seamline_core::{Result, SqlState};
 use seamline_sql::Statement;
 
-use super::transaction::Pin;
+use super::pin::Pin;
 use super::{Block, Session};
 
 impl Session {
-    /// Whether the running statement shares an isolated transaction with others, outside a block.
+    /// Whether the running statement shares an isolated transaction with others, which may write.
     pub(super) fn is_in_isolated_string(&mut self) -> bool {
-        let has_others = self.holds_changes() || self.transaction().pin.is_some();
-        has_others && self.block() == Block::Outside && self.transaction().is_isolated()
+        let may_write = self.block() == Block::Outside || !self.transaction().held.is_empty();
+        may_write && self.holds_changes() && self.transaction().is_isolated()
     }
 
-    /// In an isolated string, refuses a statement that can't be isolated with the earlier ones, and pins the first query's `snapshot`.
+    /// Begins the read set if a statement needs one, and pins or lets go of its `snapshot`.
     pub(super) fn isolate(&mut self, statement: &Statement, snapshot: &Arc<dyn Snapshot>) -> Result<()> {
-        if !self.is_in_isolated_string() {
+        if !self.transaction().is_isolated() {
             return Ok(());
         }
-        let is_shared = |id: RelationId| id.provisional_place().is_none();
-        let (queries, written) = (statement.relations().into_iter().any(is_shared), statement.changed_table());
-        let is_copy = matches!(statement, Statement::CreateTableAs(..));
-        let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());
-        // Staged rows are in no earlier epoch, so a `CREATE TABLE AS` can neither follow a pin nor leave one.
-        let has_copied = !transaction.held.staging.is_empty();
-        if transaction.pin.is_some() && (is_copy || written.is_some())
-            || has_copied && (queries || written.is_some_and(is_shared))
-            || transaction.held.has_written_shared_table() && queries
-        {
-            return Err(transaction.held.needs_commit("both query and write under REPEATABLE READ or SERIALIZABLE"));
+        let (queries, writes) = (!statement.relations().is_empty(), statement.changed_table().is_some());
+        let is_outside = self.block() == Block::Outside;
+        if !(self.is_in_isolated_string() || is_outside && queries && writes) {
+            return Ok(());
+        } else if !self.holds_changes() && !self.settings.atomic_blocks() {
+            let message = "a write with a query can't be REPEATABLE READ or SERIALIZABLE while atomic_blocks is off";
+            return Err(SqlState::NOT_SUPPORTED.error(message));
         }
-        if queries && statement.only_reads() {
+        let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());
+        if queries || writes {
+            transaction.held.reads.get_or_insert_default();
+        }
+        // Its rows may be staged, and those are in no earlier epoch.
+        if is_outside && (writes || matches!(statement, Statement::CreateTableAs(..)) || transaction.held.has_rows()) {
+            transaction.pin = None;
+        } else if is_outside && queries {
             transaction.pin.get_or_insert_with(|| Pin::new(snapshot.clone(), lifetime)).is_confirmed = true;
         }
         Ok(())

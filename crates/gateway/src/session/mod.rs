@@ -16,6 +16,7 @@ mod interrupt;
 mod isolation;
 mod load;
 mod lookups;
+mod pin;
 mod recount;
 mod recovery;
 mod rights;
@@ -54,13 +55,14 @@ use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
 pub use self::load::part_bytes;
 use self::lookups::PlanCache;
+use self::pin::Pin;
 pub use self::recount::{Place, Recounts};
 pub use self::rights::Permit;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 use self::temporary::TemporarySchema;
 pub use self::transaction::Restart;
-use self::transaction::{Pin, Transaction, unless_refused};
+use self::transaction::{Transaction, unless_refused};
 use crate::counters::COUNTERS;
 use crate::files::Files;
 use crate::gateway::Gateway;
@@ -277,7 +279,7 @@ impl Session {
     ) -> Result<Response> {
         let mut replans = 0;
         loop {
-            let may_retry = parsed.control().is_none() && self.transaction().held.is_empty();
+            let may_retry = parsed.control().is_none() && self.transaction().held.is_blank();
             match self.execute_once(parsed, parameters.clone(), described, interrupt).await {
                 Err(error) if may_retry && error.state == SqlState::CONFLICT && replans < MAX_REPLANS => {
                     (self.transaction().held, replans) = (Default::default(), replans + 1);
@@ -590,8 +592,9 @@ impl Session {
 
     /// Whether the change of the statement that is running is held, until `COMMIT` or the end of the request.
     fn holds_changes(&self) -> bool {
-        let has_held = self.transaction.as_ref().is_some_and(|transaction| !transaction.held.is_empty());
-        has_held || self.settings.atomic_blocks() && (self.block() == Block::Open || !self.is_last)
+        let held = self.transaction.as_ref().map(|transaction| &transaction.held);
+        let is_alone = self.is_last && self.block() != Block::Open && held.is_none_or(|it| it.is_blank());
+        held.is_some_and(|it| !it.is_empty()) || self.settings.atomic_blocks() && !is_alone
     }
 
     /// Whether a command is carried out even while changes are held.
@@ -680,7 +683,7 @@ impl Session {
         let ((planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         if !planned.statement.only_reads() {
-            self.transaction().allow_write(tag, &planned.statement)?;
+            self.transaction().allow_write(tag)?;
             if let Statement::CreateTableAs(relation, _) | Statement::Command(Command::Create { relation, .. }) =
                 &planned.statement
             {

@@ -11,8 +11,9 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::interrupt::{Interrupt, until};
+use super::pin::too_old;
 use super::settings::MAX_PIN;
-use super::transaction::{after_commit, too_old};
+use super::transaction::after_commit;
 use crate::guard::joined;
 
 /// What a query that is not being fetched from may hold: a few small batches, in its tasks and channels.

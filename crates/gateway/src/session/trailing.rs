@@ -125,6 +125,7 @@ impl Session {
             let shape = |view: &Arc<Relation>| (view.evolution.version, view.columns.clone());
             if self.settings.allow_stale_reads()
                 && !self.transaction().reads_one_epoch()
+                && self.transaction().held.reads.is_none()
                 && planned.statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?

@@ -10,16 +10,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
 use seamline_core::cluster::Snapshot;
 use seamline_core::{Epoch, Error, Result, SqlState};
-use seamline_sql::{Statement, TransactionMode};
-use tokio::time::{Instant, sleep_until};
-use tokio_util::task::AbortOnDropHandle;
+use seamline_sql::TransactionMode;
+use tokio::time::Instant;
 
 use super::Block;
 use super::held::Held;
-use super::settings::{MAX_PIN, Settings, on_or_off};
+use super::pin::Pin;
+use super::settings::{Settings, on_or_off};
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
@@ -122,6 +121,9 @@ impl Transaction {
     pub fn unpin_string(&mut self) {
         if self.block == Block::Outside {
             self.pin = None;
+            if self.held.is_empty() {
+                self.held.reads = None;
+            }
         }
     }
 
@@ -190,9 +192,9 @@ impl Transaction {
         Ok(settings)
     }
 
-    /// How it stands, unless it holds changes.
+    /// How it stands, unless it holds changes or reads.
     pub fn restart_point(&self, settings: Arc<Settings>) -> Option<Restart> {
-        self.held.is_empty().then_some(Restart {
+        self.held.is_blank().then_some(Restart {
             block: self.block,
             is_pinned: self.pin.is_some(),
             exports: self.exports,
@@ -217,15 +219,13 @@ impl Transaction {
         (self.restarts > 0).then(|| (MIN_RESERVATION + 2 * self.attempt_began.elapsed()).min(MAX_RESERVATION))
     }
 
-    /// Refuses a statement that changes something, if this transaction can't. Outside a block, a write is serializable
-    /// unless it has a query: that reads a commit, and the rows are written at a later one.
-    pub fn allow_write(&self, tag: &str, statement: &Statement) -> Result<()> {
+    /// Refuses a statement that changes something, if this transaction can't.
+    pub fn allow_write(&self, tag: &str) -> Result<()> {
         if self.read_only {
             return Err(READ_ONLY_TRANSACTION.error(format!("cannot execute {tag} in a read-only transaction")));
         }
-        let is_of_rows = matches!(statement, Statement::Mutation(_) | Statement::Returning(_));
-        if self.is_isolated() && (self.block == Block::Open || is_of_rows && !statement.relations().is_empty()) {
-            let reason = "a write can't be isolated with the reads before it";
+        if self.is_isolated() && self.block == Block::Open {
+            let reason = "such a block only reads; send the statements as one query string, without BEGIN";
             let message = format!("cannot execute {tag} in a REPEATABLE READ or SERIALIZABLE transaction: {reason}");
             return Err(SqlState::NOT_SUPPORTED.error(message));
         }
@@ -241,48 +241,6 @@ impl Transaction {
         };
         Some(format!("{statements} already committed, and not undone"))
     }
-}
-
-/// A snapshot that lets go of its commit at a deadline, even if its client is never heard from again.
-pub struct Pin {
-    snapshot: Arc<Mutex<Option<Arc<dyn Snapshot>>>>,
-    pub expires: Instant,
-    /// Whether a statement has run at it. Until then, the transaction may still take a later one.
-    pub is_used: bool,
-    /// Whether the cluster has ever vouched for it.
-    pub is_confirmed: bool,
-    /// How each attempt to compute a trailing view whole at it has ended, so that a statement that is planned again repeats none.
-    pub error_checks: Vec<(seamline_core::RelationId, Result<()>)>,
-    _timer: AbortOnDropHandle<()>,
-}
-
-impl Pin {
-    pub fn new(snapshot: Arc<dyn Snapshot>, lifetime: Option<Duration>) -> Self {
-        let expires = Instant::now() + lifetime.unwrap_or(MAX_PIN);
-        let snapshot = Arc::new(Mutex::new(Some(snapshot)));
-        let expiring = snapshot.clone();
-        let timer = tokio::spawn(async move {
-            sleep_until(expires).await;
-            expiring.lock().take();
-        });
-        Self {
-            snapshot,
-            expires,
-            is_used: false,
-            is_confirmed: false,
-            error_checks: Vec::new(),
-            _timer: AbortOnDropHandle::new(timer),
-        }
-    }
-
-    pub fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
-        self.snapshot.lock().clone().ok_or_else(too_old)
-    }
-}
-
-pub fn too_old() -> Error {
-    SqlState::SNAPSHOT_TOO_OLD
-        .error("snapshot too old: the transaction has outlived the epoch that it reads; start anew")
 }
 
 /// What an error becomes once its statement's change is committed, since all codes but one say that nothing happened.

@@ -76,6 +76,7 @@ impl State {
         let arrangement = self.arrangement(id);
         arrangement.runs.lock().ingested.extend(stored.runs);
         self.ingesting.push(arrangement);
+        self.last_changes.insert(id.relation, epoch);
     }
 
     /// Moves ingested runs among the stored ones, unless a checkpoint is under way.

@@ -83,6 +83,8 @@ pub struct State {
     histories: BTreeMap<ArrangementId, History>,
     /// The epochs after which flows have yet to see the backlogs.
     seen: BTreeMap<ArrangementId, Epoch>,
+    /// See [`Self::last_change_of`].
+    last_changes: BTreeMap<RelationId, Epoch>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
     /// The arrangements that have [`Runs::ingested`].
@@ -206,6 +208,7 @@ impl State {
             backlogs: BTreeMap::new(),
             histories: BTreeMap::new(),
             seen: BTreeMap::new(),
+            last_changes: BTreeMap::new(),
             flushes,
             ingesting: Vec::new(),
             fresh_bytes: 0,
@@ -259,6 +262,7 @@ impl State {
     pub fn remove(&mut self, relation: RelationId) {
         let ids = Vec::from_iter(self.shared.arrangements.lock().range(ids_of(relation)).map(|(id, _)| *id));
         ids.into_iter().for_each(|id| self.hand_over(id, None));
+        self.last_changes.remove(&relation);
     }
 
     /// Puts an arrangement in the place of `successor`, which must be empty; or with none, removes it. Its backlog ends.
@@ -294,7 +298,13 @@ impl State {
                 backlog.push(epoch, run.clone());
             }
             self.arrangement(id).runs.lock().memory.push(run);
+            self.last_changes.insert(id.relation, epoch);
         }
+    }
+
+    /// The last epoch of this generation that has changed any of a relation's arrangements.
+    pub fn last_change_of(&self, relation: RelationId) -> Option<Epoch> {
+        self.last_changes.get(&relation).copied()
     }
 
     /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as its retention

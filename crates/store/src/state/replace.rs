@@ -73,6 +73,7 @@ impl State {
     fn record(&mut self, id: ArrangementId, epoch: Epoch, changes: Trace) {
         let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(changes.layout));
         changes.runs.into_iter().for_each(|run| backlog.push(epoch, run));
+        self.last_changes.insert(id.relation, epoch);
     }
 
     /// Removes an arrangement, and leaves its backlog and its history.

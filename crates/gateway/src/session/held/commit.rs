@@ -131,10 +131,11 @@ impl Session {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
+        let checks = interrupt.guard(self.checks_of_reads(&mut held, &committed)).await?;
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
-            _ if held.commands == 0 => self.release_writes(&mut held, committed, interrupt).await,
-            _ => self.release_with_commands(&mut held, committed, interrupt).await,
+            _ if held.commands == 0 => self.release_writes(&mut held, checks, committed, interrupt).await,
+            _ => self.release_with_commands(&mut held, checks, committed, interrupt).await,
         };
         let has_applied = std::mem::replace(&mut self.transaction().applied, applied) > applied;
         match outcome {
@@ -154,13 +155,35 @@ impl Session {
         self.await_indexes(indexes, interrupt).await
     }
 
-    async fn release_writes(&mut self, held: &mut Held, committed: Arc<Catalog>, interrupt: &Interrupt) -> Result<()> {
-        let mut binding = Binding::default();
-        held.changes.drain(..).for_each(|(_, change)| binding.merge(change.into_command().binding()));
-        binding.check(&committed)?;
+    /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
+    /// others could have seen, might as well have run then.
+    async fn checks_of_reads(&self, held: &mut Held, committed: &Arc<Catalog>) -> Result<Transaction> {
+        let Some(reads) = held.reads.take() else { return Ok(Transaction::default()) };
+        let catalog = held.catalog(committed).await?;
+        let is_untouched = |(id, it): (_, &Arc<Relation>)| {
+            it.is_staging
+                || catalog.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it) && !held.has_changed(id)
+        };
+        if reads.is_of_one_epoch() && committed.iter().all(is_untouched) {
+            return Ok(Transaction::default());
+        }
+        let (reads, binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
+        let has_view = reads.iter().any(|it| committed.get(it.read.relation).is_some_and(|it| it.view().is_some()));
+        let command = has_view.then(|| Box::new(self.with_rights(Command::Together(Vec::new()))));
+        Ok(Transaction { binding, reads, command, ..Transaction::default() })
+    }
+
+    async fn release_writes(
+        &mut self,
+        held: &mut Held,
+        mut rest: Transaction,
+        committed: Arc<Catalog>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        held.changes.drain(..).for_each(|(_, change)| rest.binding.merge(change.into_command().binding()));
+        rest.binding.check(&committed)?;
         let tables =
             take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, Vec::new(), writes)).collect();
-        let rest = Transaction { binding, predicates: take(&mut held.predicates), ..Transaction::default() };
         self.apply_write_sets(tables, rest, held, committed, interrupt).await
     }
 
@@ -193,6 +216,7 @@ impl Session {
     async fn release_with_commands(
         &mut self,
         held: &mut Held,
+        Transaction { mut binding, reads, .. }: Transaction,
         committed: Arc<Catalog>,
         interrupt: &Interrupt,
     ) -> Result<()> {
@@ -202,7 +226,7 @@ impl Session {
 
         // The loads, each with the number of changes that precede it.
         let mut loads = Vec::new();
-        let (mut loaded, mut staged, mut voted, mut binding) = (Vec::new(), Vec::new(), Vec::new(), Binding::default());
+        let (mut loaded, mut staged, mut voted) = (Vec::new(), Vec::new(), Vec::new());
         for (key @ (table, _), writes) in take(&mut held.write_sets) {
             let draft = held.draft.as_ref().expect("it has commands");
             let (route, is_kept) = (held.route(draft, key, &writes), held.is_kept(draft, key));
@@ -227,7 +251,7 @@ impl Session {
                 }
             }
         }
-        let (mut notices, needs_vote) = (Vec::new(), !voted.is_empty() || !held.predicates.is_empty());
+        let (mut notices, needs_vote) = (Vec::new(), !voted.is_empty() || !reads.is_empty());
         if needs_vote {
             let (all, mut draft) = (self.with_rights(Command::Together(commands.clone())), committed.draft());
             notices = interrupt.guard(compute(move || try_out(&mut draft, all))).await?.1.notices;
@@ -252,7 +276,7 @@ impl Session {
             binding.merge(Binding::to_free_keys());
         }
         let command = Some(Box::new(self.with_rights(Command::Together(commands))));
-        let rest = Transaction { binding, predicates: take(&mut held.predicates), command, ..Transaction::default() };
+        let rest = Transaction { binding, reads, command, ..Transaction::default() };
         self.apply_write_sets(voted, rest, held, committed, interrupt).await?;
         notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(())
@@ -336,7 +360,6 @@ async fn one_write(
             rest.bulk.extend(layers.map(|(_, layer)| layer));
             parts.push((table, writes.finish(table)?));
         }
-        rest.predicates.iter().for_each(|dml| rest.binding.merge(dml.binding.clone()));
         Ok(combined(parts, rest))
     })
     .await
@@ -350,7 +373,7 @@ fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
     }
     let is_one_put = all.command.is_none()
         && all.bulk.is_empty()
-        && all.predicates.is_empty()
+        && all.reads.is_empty()
         && all.steps.is_empty()
         && all.puts.len() == 1;
     if is_one_put { Write::Put(all.puts.remove(0)).bound(all.binding) } else { Write::Transaction(all) }

@@ -10,6 +10,7 @@ mod commit;
 mod dml;
 mod draft;
 mod overlay;
+mod read_set;
 mod spill;
 mod statement;
 mod table;
@@ -23,7 +24,6 @@ use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
 
@@ -32,6 +32,7 @@ use self::bulk::too_large;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
 use self::overlay::Overlay;
+use self::read_set::ReadSet;
 use self::spill::Spill;
 use self::table::{Table, stored_types};
 use self::write_set::WriteSet;
@@ -50,8 +51,8 @@ pub struct Held {
     write_sets: BTreeMap<(RelationId, usize), WriteSet>,
     /// By the same keys, the tables that have the rows that it has had to [`spill`].
     spills: BTreeMap<(RelationId, usize), Vec<Spill>>,
-    /// See [`seamline_core::write::Transaction::predicates`].
-    predicates: Vec<Dml>,
+    /// What it has read, if it is [isolated](super::isolation). Nothing here tests for that in any other way.
+    pub reads: Option<ReadSet>,
     /// The tables that have the rows of its `CREATE TABLE AS`.
     pub staging: Vec<Staging>,
     /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
@@ -86,9 +87,20 @@ impl Held {
         self.commands > 0
     }
 
-    /// Whether it has written to a table that others can see.
-    pub fn has_written_shared_table(&self) -> bool {
-        self.write_sets.keys().any(|(table, _)| table.provisional_place().is_none())
+    /// Whether it has no reads either.
+    pub fn is_blank(&self) -> bool {
+        self.is_empty() && self.reads.is_none()
+    }
+
+    /// Whether it has written to any table.
+    pub fn has_rows(&self) -> bool {
+        !self.write_sets.is_empty() || !self.staging.is_empty()
+    }
+
+    /// The same `commit`, whose reads are noted in its read set if it has one.
+    fn noting_reads(&self, commit: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
+        let reads @ Some(_) = self.reads.clone() else { return commit };
+        Arc::new(Overlay { catalog: commit.catalog().clone(), commit, tables: BTreeMap::new(), reads })
     }
 
     /// The sinks that it has dropped, which keep their receiving tables until the commit.
@@ -168,7 +180,7 @@ impl Held {
                 tables.insert(id, self.table(&catalog, id).await?);
             }
         }
-        Ok(Overlay { commit, catalog, tables })
+        Ok(Overlay { commit, catalog, tables, reads: None })
     }
 
     /// A table of the latest [`Self::catalog`], as the transaction sees it.

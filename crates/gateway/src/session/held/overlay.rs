@@ -14,6 +14,7 @@ use seamline_core::expr::Expr;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Catalog, Epoch, Generation, Lineage, RelationId, Result, Trailing};
 
+use super::read_set::ReadSet;
 use super::table::Table;
 
 /// The most of the transaction's own rows in one batch.
@@ -25,6 +26,8 @@ pub struct Overlay {
     pub catalog: Arc<Catalog>,
     /// Those of the statement's tables that the transaction has changed.
     pub tables: BTreeMap<RelationId, Table>,
+    /// Where the reads of the other relations are noted, if anywhere.
+    pub reads: Option<ReadSet>,
 }
 
 #[async_trait]
@@ -34,7 +37,10 @@ impl Snapshot for Overlay {
     }
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-        let Some(table) = self.tables.get(&read.relation) else { return self.commit.read(read).await };
+        let Some(table) = self.tables.get(&read.relation) else {
+            self.reads.iter().for_each(|reads| reads.note(&self.commit, &read));
+            return self.commit.read(read).await;
+        };
         let Read { selection, columns, .. } = read;
         let own = table.own_rows(&selection)?;
         let tested = selection.filter.as_ref().map_or(&[][..], Expr::columns);
@@ -49,7 +55,12 @@ impl Snapshot for Overlay {
     }
 
     async fn look_up(&self, lookup: &Lookup) -> Result<Option<RecordBatch>> {
-        if self.tables.contains_key(&lookup.read.relation) { Ok(None) } else { self.commit.look_up(lookup).await }
+        if self.tables.contains_key(&lookup.read.relation) {
+            return Ok(None);
+        }
+        let found = self.commit.look_up(lookup).await?;
+        self.reads.iter().filter(|_| found.is_some()).for_each(|reads| reads.note(&self.commit, &lookup.read));
+        Ok(found)
     }
 
     async fn sample(&self, relation: RelationId, columns: Vec<usize>, rows: usize) -> Result<Sample> {

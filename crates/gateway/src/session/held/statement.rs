@@ -4,16 +4,16 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::{TryStreamExt, stream};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read, Snapshot};
 use seamline_core::write::{Action, Dml, Put, Write, may_not_replace};
 use seamline_core::{Catalog, Changes, Error, RelationId, Result, SqlState, batches};
 use seamline_sql::{Explain, Serials, Statement};
 
-use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
+use super::bulk::{Bulk, is_too_large, too_large};
 use super::dml::DmlExecutor;
 use super::overlay::Overlay;
+use super::read_set::ReadSet;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
@@ -131,10 +131,13 @@ impl Session {
                     .needs_commit("read a table after it has changed the rejects that block it"));
             }
         }
+        // A statement without a query only looks for free serial numbers.
+        let commit = if read.is_empty() { commit } else { transaction.held.noting_reads(commit) };
         let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
         // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
-        let must_check = transaction.block != Block::Outside || transaction.is_isolated();
-        if must_check && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update) {
+        if transaction.block != Block::Outside
+            && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update)
+        {
             return Err(too_large());
         }
         Ok(Arc::new(Overlay { catalog: listed.unwrap_or(catalog), ..overlay }))
@@ -183,8 +186,13 @@ impl Session {
                 held => return held,
             }
         }
+        let undo_reads = self.transaction().held.reads.as_ref().map(ReadSet::undo);
         match (self.hold(write.clone(), false).await, write) {
-            (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone(), false).await,
+            (Err(error), Write::Dml(dml)) if is_too_large(&error) => {
+                // A bulk statement finds its rows at the commit.
+                undo_reads.into_iter().for_each(|undo| undo());
+                self.hold_bulk(dml.clone(), false).await
+            }
             (rows, _) => Ok(rows?.num_rows() as u64),
         }
     }
@@ -255,21 +263,13 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<RecordBatch> {
         self.recent = None;
-        let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
-        let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
-            .filter(|it| it.is_readable() && !shown && !is_isolated);
-        let is_search = !matches!(dml.action, Action::Insert { .. }) && table.layers.first() == Some(&dml.table);
-        let predicate = match is_isolated && is_search {
-            // No predicate fits the committed rows' old columns, but a bulk statement needs none.
-            true if held.has_redefined(dml.table) => {
-                let what = "isolate a statement with RETURNING on a table that it has altered";
-                return Err(if shown { held.needs_commit(what) } else { too_large() });
-            }
-            true => predicate(&dml, &*commit).await?,
-            false => None,
-        };
+        let bulk =
+            Bulk::new(&dml, &table.relation, &table.layers, commit.catalog()).filter(|it| it.is_readable() && !shown);
+        // An `ON CONFLICT` may have any number of keys, so it writes back the rows that it only reads.
+        let is_isolated = held.reads.is_some();
+        let commit = if let Action::Insert { .. } = dml.action { commit } else { held.noting_reads(commit) };
         let answer = self.answer_to_recount(&dml);
         let running = async move {
             let executor = DmlExecutor { table: &table, snapshot: &commit, bytes_left };
@@ -284,15 +284,9 @@ impl Session {
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
-        held.predicates.extend(predicate);
         held.statements_before_read = held.statements - 1;
         let bulk = bulk.map(|bulk| Bulk { number: held.statements, answer, ..bulk.counting(rows.num_rows() as u64) });
-        let earlier = held.statements_before_read;
-        let writes = held.write_set(catalog, dml.table, dml.binding, savepoints);
-        writes.dml(savepoints, effect, recomputed, bulk);
-        if is_isolated {
-            writes.statements_before_query = earlier;
-        }
+        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
     }
 
@@ -361,17 +355,4 @@ impl Session {
         transaction.held.statements += 1;
         transaction.savepoints_made
     }
-}
-
-/// The condition that no more committed rows come to match an `UPDATE` or a `DELETE` than do at `commit`.
-async fn predicate(dml: &Dml, commit: &dyn Snapshot) -> Result<Option<Dml>> {
-    let (Action::Delete(selection) | Action::Update(selection, _)) = &dml.action else { return Ok(None) };
-    if selection.filter.as_ref().is_some_and(is_volatile) {
-        return Ok(None);
-    }
-    let read = Read { relation: dml.table, selection: selection.clone(), columns: Vec::new() };
-    let batches = stream::select_all(commit.read(read).await?);
-    let rows = batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;
-    let delete = Dml::new(dml.table, dml.binding.clone(), Action::Delete(selection.clone()));
-    Ok(Some(Dml { promised: Some(rows), ..delete }))
 }
