@@ -59,13 +59,15 @@ pub struct Seen {
     pub digest: Option<Digest>,
 }
 
-/// A part of a transaction whose rows the owners find themselves.
+/// A part of a transaction whose rows the owners find themselves, or that must precede such a part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BulkWrite {
     /// An `UPDATE` or a `DELETE`, which must count any promised number of rows.
     Dml(Box<Dml>),
     /// The insertion of all of a table's rows.
     Layer(Layer),
+    /// The checks and the deletions of the keys that earlier statements have written. Their new rows come in a later part.
+    Withdrawal(RelationId, Vec<Step>),
 }
 
 impl BulkWrite {
@@ -74,6 +76,7 @@ impl BulkWrite {
         match self {
             Self::Dml(dml) => dml.table,
             Self::Layer(layer) => layer.delta,
+            Self::Withdrawal(table, _) => *table,
         }
     }
 }

@@ -148,8 +148,8 @@ impl Reservations {
 
 fn stored_table(write: &BulkWrite) -> RelationId {
     match write {
-        BulkWrite::Dml(dml) => dml.table,
         BulkWrite::Layer(layer) => layer.table,
+        _ => write.table(),
     }
 }
 

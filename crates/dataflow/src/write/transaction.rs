@@ -25,7 +25,6 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
     let Transaction { reads, bulk, puts, postponements, .. } = transaction;
     let blank = Share {
         reads: reads.clone(),
-        bulk: bulk.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
         ticket: transaction.ticket,
@@ -40,14 +39,30 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         (0..).zip(partitions).for_each(|(row, it)| owned.entry(exchange.ownership.owner(it)).or_default().push(row));
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
+    let steps_by_owner = |table: RelationId, steps: &[Step]| {
+        let mut all = vec![Vec::new(); exchange.workers];
+        for Step { rows, operation } in steps {
+            for (owner, rows) in by_owner(table, rows) {
+                all[owner].push(Step { rows, operation: operation.clone() });
+            }
+        }
+        all
+    };
+    for write in bulk {
+        if let &BulkWrite::Withdrawal(table, ref steps) = write {
+            for (share, own) in shares.iter_mut().zip(steps_by_owner(table, steps)) {
+                share.bulk.push(BulkWrite::Withdrawal(table, own));
+            }
+        } else {
+            shares.iter_mut().for_each(|share| share.bulk.push(write.clone()));
+        }
+    }
     let mut row_counts = BTreeMap::<_, u64>::new();
     for (&table, steps) in &transaction.steps {
-        for Step { rows, operation } in steps {
-            *row_counts.entry(table).or_default() +=
-                if let Operation::Expect = operation { 0 } else { rows.len() as u64 };
-            for (owner, rows) in by_owner(table, rows) {
-                shares[owner].steps.entry(table).or_default().push(Step { rows, operation: operation.clone() });
-            }
+        let writes = steps.iter().filter(|step| !matches!(step.operation, Operation::Expect));
+        row_counts.insert(table, writes.map(|step| step.rows.len() as u64).sum());
+        for (share, own) in shares.iter_mut().zip(steps_by_owner(table, steps)) {
+            share.steps.insert(table, own);
         }
     }
     for put in puts {
@@ -86,11 +101,24 @@ impl Writer<'_> {
                 self.expect_layer(layer, resolved);
             }
         }
-        let mut may_have_new_keys = false;
+        let (mut may_have_new_keys, mut withdrawn_bytes) = (false, 0);
         for write in &share.bulk {
             tried = match write {
                 BulkWrite::Layer(layer) => {
                     self.add_layer(layer, resolved, (!may_have_new_keys).then_some(searches)).await?
+                }
+                &BulkWrite::Withdrawal(table, ref steps) => {
+                    // It has the room that the old rows of its keys would have taken as those of puts.
+                    let taken = BytesTaken { own: withdrawn_bytes, ..taken };
+                    let own =
+                        Share { steps: [(table, steps.clone())].into(), ticket: share.ticket, ..Share::default() };
+                    self.run_steps(&own, turn, resolved, taken).await?.map(|changes| {
+                        for edited in changes.into_values() {
+                            withdrawn_bytes += edited.bytes();
+                            resolved.changes.entry(table).or_default().held.push(edited);
+                            parts.push(table);
+                        }
+                    })
                 }
                 BulkWrite::Dml(dml) => {
                     may_have_new_keys |= !matches!(dml.action, Action::Delete(_));
@@ -108,8 +136,12 @@ impl Writer<'_> {
             }
         }
         if tried.is_ok() {
-            let outcome = self.run_steps(share, turn, resolved, taken).await?;
-            tried = outcome.map(|bytes| *dml_changed_bytes += taken.own + bytes);
+            tried = self.run_steps(share, turn, resolved, taken).await?.map(|changes| {
+                *dml_changed_bytes += taken.own + withdrawn_bytes + changes.values().map(Sorted::bytes).sum::<usize>();
+                for (table, edited) in changes {
+                    self.keep(table, edited, resolved.changes.entry(table).or_default());
+                }
+            });
         }
         if tried.is_ok() {
             return Ok(Ok(counts));
@@ -136,29 +168,23 @@ impl Writer<'_> {
         Ok(tried.map(|()| counts))
     }
 
-    /// Has all workers vote on a transaction's steps. If they pass, keeps their changes and returns the size of those.
+    /// Has all workers vote on a transaction's steps. The inner result has their changes here.
     async fn run_steps(
         &self,
         share: &Share,
         turn: Turn,
-        resolved: &mut Resolved,
+        resolved: &Resolved,
         taken: BytesTaken,
-    ) -> Result<Result<usize>> {
-        let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
-        let latest = |table| self.latest(table, so_far);
+    ) -> Result<Result<BTreeMap<RelationId, Sorted>>> {
+        let partition_count = self.exchange.ownership.partition_count();
+        let latest = |table| self.latest(table, resolved);
         let run = || turn.run(changes(self.host, share, latest, partition_count, taken));
         let free = share.steps.iter().try_for_each(|(&table, steps)| {
             steps.iter().try_for_each(|step| self.reservations.check_rows(share.ticket, table, &step.rows))
         });
         let own = if let Err(reserved) = free { Err(reserved) } else { retry(run).await };
         let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
-        Ok(verdict.and(own).map(|changes| {
-            let bytes = changes.values().map(Sorted::bytes).sum();
-            for (table, edited) in changes {
-                self.keep(table, edited, resolved.changes.entry(table).or_default());
-            }
-            bytes
-        }))
+        Ok(verdict.and(own))
     }
 }
 

@@ -85,7 +85,6 @@ pub fn part_bytes() -> usize {
 
 impl Session {
     pub async fn begin_load(&mut self, target: &Target) -> Result<Load> {
-        self.check_load(target.table)?;
         let staging = Staging::create(&self.cluster, &target.relation, self.holds_changes()).await?;
         let Target { table, relation, binding, .. } = target.clone();
         Ok(Load { stagings: vec![(staging, binding.only_adds())], table, relation, binding, rows: 0 })

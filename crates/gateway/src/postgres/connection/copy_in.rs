@@ -25,11 +25,7 @@ impl Connection<'_> {
         ));
         self.wire.flush().await?;
         // The rest of the claim is for data that is yet to be converted.
-        let mut max_bytes = if self.session.check_load(target.table).is_ok() {
-            Claim::max_bytes() / 8 * 7
-        } else {
-            Claim::max_bytes() + 1
-        };
+        let mut max_bytes = Claim::max_bytes() / 8 * 7;
         let (mut load, mut is_full, mut is_last) = (None, false, false);
         while is_full || !is_last {
             if !is_full {

@@ -15,6 +15,7 @@ use seamline_core::write::{Operation, Put, RowKey, Step, Write};
 use seamline_core::{Changes, Result, SqlState};
 use seamline_sql::{Context, Parsed, RowWrites, SqlCompiler};
 
+use super::columns::only_keys;
 use super::dml::{DmlExecutor, Effect};
 use super::write_set::WriteSet;
 use crate::counters::COUNTERS;
@@ -155,7 +156,7 @@ impl DmlExecutor<'_> {
             if current.keys_of(&written)? != targets {
                 return Ok(None);
             } else if let Operation::Delete(_) = operation {
-                written = table.only_keys(&written);
+                written = only_keys(&table.relation, &written);
             }
             current.put(&written)?;
 

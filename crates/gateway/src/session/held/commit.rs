@@ -344,25 +344,32 @@ async fn one_write(
                 writes.upgrade(catalog.get(table).expect("its binding names it"));
             }
             check_planned_for(&writes, writes.relation())?;
-            let mut layers = layers.into_iter().map(BulkWrite::Layer).enumerate().peekable();
-            for bulk in writes.bulk() {
-                while let Some((_, layer)) = layers.next_if(|(index, _)| *index < bulk.layers) {
-                    rest.bulk.push(layer);
-                }
+            if writes.layers_in_use() > 0 {
                 rest.binding.add(Premise::columns(table, writes.relation()));
-                rest.bulk.push(BulkWrite::Dml(Box::new(Dml {
-                    table,
-                    binding: Binding::default(),
-                    digest: (bulk.is_update() && bulk.number <= writes.statements_before_query).then_some(bulk.digest),
-                    ..bulk.dml.clone()
-                })));
             }
-            rest.bulk.extend(layers.map(|(_, layer)| layer));
+            rest.bulk.extend(in_order(table, layers, &writes)?);
             parts.push((table, writes.finish(table)?));
         }
         Ok(combined(parts, rest))
     })
     .await
+}
+
+/// The `layers`, withdrawals and bulk statements of some `writes` to a `table`, in the order of the statements that they stand for.
+fn in_order(table: RelationId, layers: Vec<Layer>, writes: &WriteSet) -> Result<Vec<BulkWrite>> {
+    // Each with the numbers of the layers and of the bulk statements that precede it.
+    let mut all = Vec::new();
+    for it in writes.withdrawals() {
+        all.push(((it.layers, it.statements), BulkWrite::Withdrawal(table, it.steps(writes.relation())?)));
+    }
+    for (index, bulk) in writes.bulk().enumerate() {
+        let digest = (bulk.is_update() && bulk.number <= writes.statements_before_query).then_some(bulk.digest);
+        let dml = Dml { table, binding: Binding::default(), digest, ..bulk.dml.clone() };
+        all.push(((bulk.layers, index), BulkWrite::Dml(dml.into())));
+    }
+    all.extend(layers.into_iter().enumerate().map(|(index, it)| ((index, usize::MAX), BulkWrite::Layer(it))));
+    all.sort_by_key(|(place, _)| *place);
+    Ok(all.into_iter().map(|(_, write)| write).collect())
 }
 
 /// Adds each table's steps and puts to `all`. One put alone stays a put, which costs an epoch the least.

@@ -13,7 +13,8 @@ use seamline_core::{Changes, Result};
 use seamline_sql::SqlCompiler;
 
 use super::bulk::{is_volatile, too_large};
-use super::table::{Table, all_columns, key_columns, lookups};
+use super::columns::{all_columns, key_columns, only_keys};
+use super::table::{Table, lookups};
 
 /// How many new rows are computed before their size is checked, as each may be far larger than the old.
 const NEW_ROWS_AT_ONCE: usize = 4096;
@@ -45,11 +46,11 @@ impl DmlExecutor<'_> {
         let (rows, found, operation) = match action {
             Action::Delete(selection) => {
                 let old = self.select(&selection).await?;
-                (table.only_keys(&old), old, Operation::Delete(selection.filter))
+                (only_keys(&table.relation, &old), old, Operation::Delete(selection.filter))
             }
             Action::Update(selection, row) => {
                 let old = self.select(&selection).await?;
-                (table.only_keys(&old), old, Operation::Update(selection.filter, row))
+                (only_keys(&table.relation, &old), old, Operation::Update(selection.filter, row))
             }
             Action::Insert { rows, on_conflict } => {
                 let distinct = self.first_of_each_key(&Changes::of(&rows, 1))?;
@@ -85,10 +86,10 @@ impl DmlExecutor<'_> {
             if !in_the_way.added().is_empty() || self.first_of_each_key(&new)?.len() < new.len() {
                 return Err(duplicate_key(&table.relation));
             }
-            written = Changes::concat([&table.only_keys(&old), &new]);
+            written = Changes::concat([&only_keys(&table.relation, &old), &new]);
             old = Changes::concat([&old, &in_the_way]);
         } else if let Operation::Delete(_) = operation {
-            written = table.only_keys(&new);
+            written = only_keys(&table.relation, &new);
         }
         let is_repeatable = !moves_keys && !filter.into_iter().chain(row).any(is_volatile);
         let is_written = table.own.keys_of(&rows)?.iter().map(|key| keys.contains(key)).collect();
@@ -114,7 +115,7 @@ impl DmlExecutor<'_> {
     pub(super) async fn look_up(&mut self, rows: &Changes) -> Result<Changes> {
         let (own, key) = (&self.table.own, key_columns(&self.table.relation));
         let (keys, mut found) = (own.keys_of(rows)?, own.blank());
-        found.put(&self.table.only_keys(rows))?;
+        found.put(&only_keys(&self.table.relation, rows))?;
         found.put(&own.get(&keys)?)?;
         let unknown = rows.filter(&keys.iter().map(|key| !own.knows(key)).collect());
         for selection in lookups(&key, &unknown.project(&key)) {

@@ -6,6 +6,7 @@
 
 mod batch;
 mod bulk;
+mod columns;
 mod commit;
 mod dml;
 mod draft;
@@ -15,6 +16,7 @@ mod spill;
 mod statement;
 mod table;
 mod views;
+mod withdrawal;
 mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,12 +31,13 @@ use seamline_sql::{Claim, Serials};
 
 pub use self::batch::Batch;
 use self::bulk::too_large;
+use self::columns::stored_types;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
 use self::overlay::Overlay;
 use self::read_set::ReadSet;
 use self::spill::Spill;
-use self::table::{Table, stored_types};
+use self::table::Table;
 use self::write_set::WriteSet;
 use super::load::Staging;
 use crate::guard::compute;
@@ -209,8 +212,9 @@ impl Held {
     async fn without_log(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
         let writes = self.write_sets.get(&(id, self.origin(id).since));
         let bulk = writes.into_iter().flat_map(WriteSet::bulk).cloned().collect();
+        let withdrawals = writes.into_iter().flat_map(WriteSet::withdrawals).cloned().collect();
         let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
-        Ok(Table { bulk, ..nothing.table(self.layers(id)).await? })
+        Ok(Table { bulk, withdrawals, ..nothing.table(self.layers(id)).await? })
     }
 
     /// The write set for a statement with this `binding`, after so many `savepoints`.

@@ -3,7 +3,7 @@
 //! Inserted rows go to staging tables, which the commit loads. They are *layers* over the table's committed rows: a key has the
 //! row of the highest layer that has one. The rows of an `UPDATE` or a `DELETE` are dropped, and a [bulk](super::bulk) statement on
 //! the layers so far stands for them. Where none can, as for `ON CONFLICT`, the resulting rows become a layer, and the commit
-//! checks that it replaces just the rows that they were computed from.
+//! checks that it replaces just the rows that they were computed from. Whatever is left then is [withdrawn](super::withdrawal).
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use seamline_core::write::{Action, Digest, Dml, Put, Write, repeated_conflict};
 use seamline_core::{Error, RelationId, Result};
 use seamline_sql::Target;
 
-use super::bulk::{is_too_large, too_large};
+use super::bulk::is_too_large;
 use super::write_set::WriteSet;
 use super::{Change, Held};
 use crate::guard::compute;
@@ -49,19 +49,6 @@ impl Held {
 }
 
 impl Session {
-    /// Fails if a bulk load can't follow the rows that the transaction holds of a table. Those must be spilled first, and a
-    /// rollback to a savepoint keeps or drops a spill whole.
-    pub fn check_load(&mut self, table: RelationId) -> Result<()> {
-        let (savepoint, held) = (self.last_savepoint(), &self.transaction().held);
-        let writes = held.write_sets.get(&(table, held.origin(table).since));
-        if writes.is_none_or(|writes| writes.can_spill_all_since(savepoint)) {
-            return Ok(());
-        }
-        Err(too_large().state.error(
-            "the transaction is too large: a bulk load can't follow what it has done to the table; commit that first",
-        ))
-    }
-
     /// Holds a bulk load, as one more layer.
     pub(in crate::session) async fn hold_load(&mut self, load: Load) -> Result<()> {
         let Load { stagings, table, relation, binding, .. } = load;
@@ -115,7 +102,6 @@ impl Session {
         is_in_block
             && held.bytes_left().is_none_or(|left| left < WriteSet::bytes_to_insert(writes, put))
             && held.spills(put.table).len() < MAX_STAGED_INSERTS
-            && self.check_load(put.table).is_ok()
     }
 
     async fn stage_put(&mut self, put: Put) -> Result<Load> {
@@ -164,26 +150,25 @@ impl Session {
 
     /// Takes what it can out of the write set with this `key`, and says whether that was anything.
     async fn spill(&mut self, key @ (table, since): (RelationId, usize)) -> Result<bool> {
-        let (cluster, savepoints) = (self.cluster.clone(), self.savepoints_made());
+        let (cluster, savepoints, last_savepoint) =
+            (self.cluster.clone(), self.savepoints_made(), self.last_savepoint());
         let held = &mut self.transaction().held;
         let has_stored = held.stored_beneath(key).is_some();
         if held.origin(table).since != since && !held.rests_on_committed_rows(key, &held.write_sets[&key]) {
             return Ok(held.write_sets.remove(&key).is_some());
-        } else if !(held.write_sets[&key].can_spill() || held.write_sets[&key].can_spill_rows()) {
+        } else if !held.write_sets[&key].has_log() {
             return Ok(false);
         }
         let (writes, spills) =
             (held.write_sets.get_mut(&key).expect("just listed"), held.spills.entry(key).or_default());
-        let mut has_spilled = writes.can_spill();
-        loop {
+        writes.keep_for_rollback(last_savepoint, savepoints);
+        let mut can_spill_rows = writes.can_spill_rows();
+        while writes.has_log() {
             let layers = |spills: &[Spill]| usize::from(has_stored) + spills.len();
-            let puts = if writes.can_spill() {
-                writes.spill_next(layers(spills))?.into_iter().map(|put| (put, None)).collect()
-            } else {
-                let mut rest = writes.clone();
-                let puts;
-                (*writes, puts) = compute(move || rest.spill_rows(table).map(|puts| (rest, puts))).await?;
-                puts
+            let puts = match layers(spills) {
+                layers if writes.can_spill() => writes.spill_next(layers)?.into_iter().map(|put| (put, None)).collect(),
+                _ if std::mem::take(&mut can_spill_rows) => writes.rewrite(move |it| it.spill_rows(table)).await?,
+                layers => writes.rewrite(move |it| it.withdraw(table, layers, savepoints).map(|()| Vec::new())).await?,
             };
             for (put, replaced) in puts {
                 let (relation, has_generated_keys) = (writes.relation().clone(), !put.generated.is_empty());
@@ -192,7 +177,7 @@ impl Session {
                         == (&relation, savepoints, has_generated_keys)
                         && last.replaced.or(replaced).is_none()
                 };
-                if !spills.last().is_some_and(can_join) || writes.bulk().any(|bulk| bulk.layers == layers(spills)) {
+                if !spills.last().is_some_and(can_join) || writes.layers_in_use() == layers(spills) {
                     let staging = Staging::create(&cluster, &relation, true).await?;
                     spills.push(Spill {
                         staging,
@@ -205,16 +190,12 @@ impl Session {
                 }
                 let table = spills.last().expect("found or added").staging.id;
                 Staging::write(&*cluster, Write::Put(Put { table, ..put })).await?;
-                has_spilled = true;
-            }
-            if !writes.can_spill() {
-                break;
             }
         }
         if !spills.is_empty() {
             held.expect_loads(savepoints);
         }
-        Ok(has_spilled)
+        Ok(true)
     }
 }
 

@@ -301,48 +301,34 @@ impl Session {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
         let (answer, may_spill) = (self.answer_to_recount(&dml), self.block() == Block::Outside);
-        let has_restarted = self.transaction().restarts > 0;
         let held = &mut self.transaction().held;
         let catalog = held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
         held.check_bulk_columns(&catalog, id)?;
         let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
         let writes = held.write_sets.get(&(id, held.origin(id).since));
-        let has_read = writes.is_some_and(WriteSet::has_read);
-        // The owners can't tell which rows the transaction's own replace, unless those are spilled. After a conflict that is worth its cost.
-        let can_recount = table.own.is_empty() || table.relation.key().is_empty();
-        // The log's DML statements can be spilled only before this one.
-        let spills_first = |writes: &WriteSet| writes.has_dml() || !can_recount && has_restarted;
-        if may_spill && writes.is_some_and(|writes| writes.can_spill() && spills_first(writes)) {
+        // As bulk statements, those of the log can be recounted, and hold no rows.
+        if may_spill && writes.is_some_and(|writes| writes.can_spill() && writes.has_dml()) {
             return Err(too_large());
         }
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
-            .filter(|bulk| !has_read && (bulk.is_readable() || !must_be_readable && table.own.is_empty()))
+            .filter(|bulk| bulk.is_readable() || !must_be_readable && table.own.is_empty())
             .ok_or_else(too_large)?;
         let running = async move {
             let committed = table.try_out(&commit, &dml.action).await?;
-            // The owners also count the rows that the transaction's inserts then replace.
-            let promised = match table.own.is_empty() {
-                true => committed,
-                false => {
-                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&commit, &dml.action).await?
-                }
-            };
             let table = &Table { layers: Vec::new(), ..table };
             let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action, false).await?;
-            Ok((promised, committed.0 + own.len() as u64, (!own.is_empty()).then_some(effect)))
+            Ok((committed, own.len() as u64, effect))
         };
-        let ((promised, digest), rows, effect) = self.evaluate(running).await?;
-        self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
-        let savepoints = self.begin_change();
+        let ((committed, digest), own, effect) = self.evaluate(running).await?;
+        self.transaction().held.reserve(if own > 0 { WriteSet::bytes_of(&effect) } else { 0 }).await?;
+        let (savepoints, last_savepoint) = (self.begin_change(), self.last_savepoint());
         let held = &mut self.transaction().held;
-        let (number, answer) = (held.statements, answer.filter(|_| can_recount));
+        let bulk = Bulk { number: held.statements, answer, digest, ..bulk.counting(committed) };
         let writes = held.write_set(&catalog, id, dml.binding, savepoints);
-        writes.add_bulk(savepoints, Bulk { number, answer, digest, ..bulk.counting(promised) });
-        if let Some(effect) = effect {
-            writes.dml(savepoints, effect, Vec::new(), None);
-        }
-        Ok(rows)
+        writes.keep_for_rollback(last_savepoint, savepoints);
+        writes.rewrite(move |writes| writes.add_bulk(savepoints, bulk, effect)).await?;
+        Ok(committed + own)
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.

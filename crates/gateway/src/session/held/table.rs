@@ -3,21 +3,21 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
-use arrow::datatypes::DataType;
+use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, select_all};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::ipc::batch_of;
 use seamline_core::memory::metered;
-use seamline_core::write::{HIDDEN_KEY, RowKey, RowMap, passing};
+use seamline_core::write::{RowKey, RowMap, concurrent_update, passing};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_sql::SqlCompiler;
 
 use super::bulk::{Bulk, too_large};
+use super::columns::{all_columns, key_columns, stored_types, upgrade};
+use super::withdrawal::Withdrawal;
 
 /// The most keys that one read looks up.
 const MAX_LOOKUP_KEYS: usize = 16384;
@@ -34,6 +34,7 @@ pub struct Table {
     pub layers: Vec<RelationId>,
     /// The [bulk](super::bulk) statements that the transaction has run on those.
     pub bulk: Vec<Bulk>,
+    pub withdrawals: Vec<Withdrawal>,
     /// What the transaction has written.
     pub own: Arc<RowMap>,
     pub recomputed: Recomputed,
@@ -71,7 +72,12 @@ impl Table {
         let stored = self.layers[layer];
         let committed = snapshot.catalog().get(stored).unwrap_or(&self.relation);
         let (key, is_altered) = (key_columns(&self.relation), stored_types(committed) != stored_types(&self.relation));
-        let needs_whole_rows = is_altered || !self.bulk.is_empty();
+        // Another session has altered the table, so the commit would fail anyway.
+        if self.withdrawals.iter().any(|it| layer < it.layers && !it.fits(committed)) {
+            return Err(concurrent_update());
+        }
+        let needs_whole_rows =
+            is_altered || !self.bulk.is_empty() || self.withdrawals.iter().any(|it| layer < it.layers);
         // The owners know nothing of the transaction's columns, and their filter might fail on a row that it has replaced.
         let filter = match needs_whole_rows {
             true => self.keep_key_facts(&mut selection),
@@ -105,8 +111,12 @@ impl Table {
         Ok(streams.into_iter().map(|stream| stream.and_then(sift.clone()).boxed()).collect())
     }
 
-    /// What its bulk statements make of some `rows` of the layer with this index, which is the `committed` table.
+    /// What its withdrawals and bulk statements make of some `rows` of the layer with this index, which is the `committed` table.
     fn after_bulk(&self, layer: usize, committed: &Relation, mut rows: Changes) -> Result<Changes> {
+        // No readable bulk statement changes a key, so all withdrawals may as well come first.
+        for withdrawal in self.withdrawals.iter().filter(|it| layer < it.layers) {
+            rows = withdrawal.remaining(&rows)?;
+        }
         for Bulk { relation, operation, .. } in self.bulk.iter().filter(|bulk| layer < bulk.layers) {
             if stored_types(relation) != stored_types(committed) {
                 rows = upgrade(relation, &rows);
@@ -187,15 +197,6 @@ impl Table {
         self.own.keys_of(rows).map(|keys| keys.iter().for_each(|key| _ = recomputed.remove(key)))
     }
 
-    /// The keys of `rows`, as rows at -1 with NULL in all other columns.
-    pub fn only_keys(&self, rows: &Changes) -> Changes {
-        let (mut columns, key) = (rows.columns.clone(), key_columns(&self.relation));
-        for (_, column) in columns.iter_mut().enumerate().filter(|(index, _)| !key.contains(index)) {
-            *column = new_null_array(column.data_type(), rows.len());
-        }
-        Changes { columns, weights: vec![-1; rows.len()].into() }
-    }
-
     /// No rows.
     pub fn nothing(&self) -> Result<Changes> {
         self.own.get(&[])
@@ -220,31 +221,4 @@ pub fn lookups(key: &[usize], keys: &Changes) -> Vec<Selection> {
         Selection { pins: key.iter().enumerate().map(pin).collect(), pins_are_keys: true, ..Selection::default() }
     };
     (0..keys.len()).step_by(MAX_LOOKUP_KEYS).map(lookup).collect()
-}
-
-/// The types of a table's columns, and then that of its hidden key if it has one.
-pub fn stored_types(table: &Relation) -> Vec<DataType> {
-    table
-        .columns
-        .iter()
-        .map(|column| column.data_type.clone())
-        .chain(table.key().is_empty().then_some(HIDDEN_KEY))
-        .collect()
-}
-
-/// The indices of all of a table's [`stored_types`].
-pub fn all_columns(table: &Relation) -> Vec<usize> {
-    (0..stored_types(table).len()).collect()
-}
-
-/// The columns of a table's primary key, or else its hidden one.
-pub fn key_columns(table: &Relation) -> Vec<usize> {
-    if table.key().is_empty() { vec![table.columns.len()] } else { table.key().into() }
-}
-
-/// Stored rows of an earlier version of a table, with its present columns.
-pub fn upgrade(table: &Relation, rows: &Changes) -> Changes {
-    let (columns, hidden_key) = rows.columns.split_at(rows.columns.len() - usize::from(table.key().is_empty()));
-    let upgraded = table.upgrade(batch_of(columns.into(), rows.len()));
-    Changes { columns: [upgraded.columns(), hidden_key].concat(), weights: rows.weights.clone() }
 }

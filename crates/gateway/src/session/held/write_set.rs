@@ -13,8 +13,10 @@ use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, S
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
 use super::bulk::Bulk;
+use super::columns::{key_columns, only_keys, stored_types, upgrade};
 use super::dml::Effect;
-use super::table::{Recomputed, Table, key_columns, stored_types, upgrade};
+use super::table::{Recomputed, Table};
+use super::withdrawal::Withdrawal;
 use crate::guard::compute;
 
 /// The most statements on one table that are run again at the commit, where an epoch waits for them. A transaction with more
@@ -36,14 +38,18 @@ pub struct WriteSet {
     relation: Arc<Relation>,
     /// The [bulk](super::bulk) statements, which run before the log. They are numbered like its entries.
     bulk: Vec<(usize, Bulk)>,
+    /// What its earlier logs have left among those. They are numbered likewise.
+    withdrawals: Vec<(usize, Withdrawal)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
     /// How many changes the transaction had made after its first write to this version of the table.
     pub changes: usize,
     /// How many of the transaction's statements preceded its last query of the table.
     pub statements_before_query: usize,
-    /// What it was before its first write to this version, and the number of savepoints by then. A rollback of an alteration returns to this.
+    /// What it was before its log was last rewritten, and the number of savepoints by then. A rollback of that returns to this.
     earlier: Option<(usize, Arc<WriteSet>)>,
+    /// The bytes of the logs that only `earlier` has.
+    earlier_bytes: usize,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -82,6 +88,8 @@ impl WriteSet {
         Self {
             relation,
             bulk,
+            withdrawals: Vec::new(),
+            earlier_bytes: 0,
             log,
             changes,
             statements_before_query: 0,
@@ -98,12 +106,17 @@ impl WriteSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.is_empty() && self.bulk.is_empty()
+        self.log.is_empty() && self.only_inserts()
     }
 
     /// Whether any of its rows rests on what the commit had for that key.
     pub fn has_read(&self) -> bool {
-        self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect, _) if !effect.read.is_empty()))
+        self.withdrawals().any(Withdrawal::has_checks)
+            || self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect, _) if !effect.read.is_empty()))
+    }
+
+    pub fn withdrawals(&self) -> impl Iterator<Item = &Withdrawal> {
+        self.withdrawals.iter().map(|(_, withdrawal)| withdrawal)
     }
 
     pub fn bulk(&self) -> impl Iterator<Item = &Bulk> {
@@ -119,28 +132,70 @@ impl WriteSet {
         self.size.dmls > 0
     }
 
-    /// Adds a bulk statement, which came after so many `savepoints`. The statements of the log lose their bulk forms, which
-    /// would run after this one.
-    pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
-        for (_, entry) in &mut self.log {
-            if let Entry::Dml(_, form) = entry {
-                *form = None;
-            }
-        }
+    /// Adds a bulk statement, which came after so many `savepoints`, with its `effect` on the rows of the log.
+    pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk, effect: Effect) -> Result<()> {
+        self.dml(savepoints, effect, Vec::new(), None);
+        self.withdraw(bulk.dml.table, bulk.layers, savepoints)?;
         self.bulk.push((savepoints, bulk));
+        Ok(())
+    }
+
+    /// Turns its log into a [`Withdrawal`] from so many `layers`, and one insertion of the resulting rows.
+    pub fn withdraw(&mut self, table: RelationId, layers: usize, savepoints: usize) -> Result<()> {
+        if self.log.is_empty() {
+            return Ok(());
+        }
+        let Index { rows, generated, .. } = self.whole_index()?;
+        let read = if self.has_dml() { self.read() } else { rows.get(&[])? };
+        let (all, free) = (rows.select(|_| true)?, rows.select(|key| generated.contains(key))?);
+        let expected = Changes::concat([&read, &only_keys(&self.relation, &free)]);
+        // The hidden keys of new rows are in no layer.
+        let written = if self.relation.key().is_empty() { &read } else { &all };
+        if layers > 0 && !written.is_empty() {
+            let withdrawal = Withdrawal::new(&self.relation, (layers, self.bulk.len()), expected, written)?;
+            self.withdrawals.push((savepoints, withdrawal));
+        }
+        let new = all.added().project(&Vec::from_iter(0..self.relation.columns.len()));
+        self.log =
+            Vec::from_iter((!new.is_empty()).then(|| (savepoints, Entry::Insert(Put::new(table, new.to_batch())))));
+        (self.recomputed, self.computed_columns) = Default::default();
+        self.recount();
+        Ok(())
+    }
+
+    /// Must precede a spill or a withdrawal, which treat all of its log as having come after so many `savepoints`. The innermost of
+    /// those that remain has the number `last`.
+    pub fn keep_for_rollback(&mut self, last: usize, savepoints: usize) {
+        if self.log.first().is_some_and(|(made, _)| *made < last) {
+            self.earlier = Some((savepoints, Arc::new(Self { index: None, ..self.clone() })));
+            self.earlier_bytes += self.size.bytes;
+        }
+    }
+
+    /// Does some long `work` on it, on another thread. If that fails or is abandoned, it has only lost its index.
+    pub async fn rewrite<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let index = self.index.take();
+        let mut copy = Self { index, ..self.clone() };
+        let (copy, result) = compute(move || work(&mut copy).map(|result| (copy, result))).await?;
+        *self = copy;
+        Ok(result)
+    }
+
+    /// How many layers precede its last bulk statement or withdrawal. No more rows may go into those.
+    pub fn layers_in_use(&self) -> usize {
+        self.bulk().map(|it| it.layers).chain(self.withdrawals().map(|it| it.layers)).max().unwrap_or(0)
+    }
+
+    pub fn has_log(&self) -> bool {
+        !self.log.is_empty()
     }
 
     /// Whether it has a log, and [`Self::spill_next`] can empty that.
     pub fn can_spill(&self) -> bool {
         !self.log.is_empty() && !self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(_, None)))
-    }
-
-    /// Whether spilling can empty its log, all of which has come after the savepoint with this number.
-    pub fn can_spill_all_since(&self, savepoint: usize) -> bool {
-        let deletes =
-            |entry: &Entry| matches!(entry, Entry::Dml(it, _) if it.written.weights.iter().any(|&weight| weight < 0));
-        let leaves_none = self.can_spill_rows() && !self.log.iter().any(|(_, entry)| deletes(entry));
-        self.log.first().is_none_or(|(made, _)| *made >= savepoint && (self.can_spill() || leaves_none))
     }
 
     /// Turns the DML statements that begin its log into bulk ones on so many `layers`, and takes out the insertions that follow them.
@@ -167,9 +222,7 @@ impl WriteSet {
     /// Takes out the resulting rows of a table with a key, whatever has written them. Those that rest on the rows that they
     /// replace come with the digest of those. Only deletions remain, after the insertions of those keys that must be free.
     pub fn spill_rows(&mut self, table: RelationId) -> Result<Vec<(Put, Option<Digest>)>> {
-        let index = self.take_index()?;
-        let unindexed = &self.log[index.entries..];
-        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let Index { rows, generated, .. } = self.whole_index()?;
         let (read, all) = (self.read(), rows.select(|_| true)?);
         let (read_keys, present, deleted) =
             (BTreeSet::from_iter(rows.keys_of(&read)?), all.added(), all.negated().added().negated());
@@ -210,12 +263,13 @@ impl WriteSet {
     }
 
     pub fn only_inserts(&self) -> bool {
-        self.size.dmls == 0 && self.bulk.is_empty()
+        self.size.dmls == 0 && self.bulk.is_empty() && self.withdrawals.is_empty()
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.size.bytes + self.size.index_bytes - self.bytes_to_index()
+        let withdrawn = self.withdrawals().map(|it| it.bytes).sum::<usize>();
+        self.earlier_bytes + withdrawn + self.size.bytes + self.size.index_bytes - self.bytes_to_index()
     }
 
     /// The memory that it would take on top of that, once it is read.
@@ -280,6 +334,7 @@ impl WriteSet {
             *self = Arc::unwrap_or_clone(earlier);
         }
         self.bulk.retain(|(made, _)| *made < savepoint);
+        self.withdrawals.retain(|(made, _)| *made < savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
             self.recount();
@@ -334,10 +389,17 @@ impl WriteSet {
             relation: self.relation.clone(),
             layers,
             bulk: self.bulk().cloned().collect(),
+            withdrawals: self.withdrawals().cloned().collect(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
             computed_columns: self.computed_columns.clone(),
         })
+    }
+
+    fn whole_index(&mut self) -> Result<Index> {
+        let index = self.take_index()?;
+        let unindexed = &self.log[index.entries..];
+        index.extended(&self.relation, unindexed)
     }
 
     fn take_index(&mut self) -> Result<Index> {
@@ -357,9 +419,7 @@ impl WriteSet {
             let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
             return Ok((Vec::new(), Some(Put { table, ..all })));
         }
-        let index = self.take_index()?;
-        let unindexed = &self.log[index.entries..];
-        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let Index { rows, generated, .. } = self.whole_index()?;
         let read = self.read();
         let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
 
