@@ -28,6 +28,9 @@ use crate::{Epoch, Error, RelationId, Result, SqlState};
 /// The type of the key that each row gets in a table without a primary key. It is stored after the table's columns.
 pub const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
 
+/// How many new rows are computed before their size is checked, as each may be far larger than the old.
+pub const NEW_ROWS_AT_ONCE: usize = 4096;
+
 /// A SQL transaction's place among those that compete for rows: the epoch that it first read, and its session's process id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub Epoch, pub i32);

@@ -7,9 +7,12 @@ use arrow::array::{RecordBatch, UInt32Array};
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, ConflictUpdate, Digest, Dml, concurrent_update, duplicate_key, repeated_conflict};
+use seamline_core::write::{
+    Action, ConflictUpdate, Digest, Dml, NEW_ROWS_AT_ONCE, Operation, concurrent_update, duplicate_key,
+    repeated_conflict,
+};
 use seamline_core::{Changes, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, retry};
+use seamline_store::{ArrangementId, Key, Sorted, Trace, retry};
 
 use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
@@ -17,11 +20,8 @@ use super::rest::Turn;
 use super::{Reservations, too_many_rows};
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
-use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
 use crate::{Host, Tuning};
-
-const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct DmlExecutor<'a> {
     pub dml: &'a Dml,
@@ -107,11 +107,10 @@ impl DmlExecutor<'_> {
                 Proposal { row_count: count(&old), old, new: Vec::new() }
             }
             Action::Update(_, row) => {
-                let old = self.select(2).await?;
+                let (old, update) = (self.select(2).await?, Operation::Update(None, row.clone()));
                 let (mut new, mut bytes) = (Vec::new(), old.iter().map(Changes::bytes).sum());
-                // A few at a time, as a new row may be far larger than the old.
                 for old in old.iter().flat_map(|old| slices(old, NEW_ROWS_AT_ONCE)) {
-                    new.push(self.new_rows(row, &old, &old)?);
+                    new.push(self.results(&update, &old, &old)?.1);
                     bytes += new.last().map_or(0, Changes::bytes);
                     self.make_room(bytes)?;
                 }
@@ -160,15 +159,19 @@ impl DmlExecutor<'_> {
         let is_here = |&partition| self.exchange.ownership.owner(partition) == self.exchange.me;
         let proposed = proposed.filter(&proposed.partitions().iter().map(is_here).collect());
         let (keys, Tuning { put_bytes, batch_bytes, .. }) = (proposed.keys(layout), self.host.tuning);
+        let operation = Operation::Insert(on_conflict.cloned());
         let mut slices = self.latest.slices(&self.host.store, &keys, put_bytes);
         let (mut old, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((slice, located)) = slices.next().await? {
             let proposed = proposed.changes().slice(slice);
             new.push(proposed.filter(&located.weights().into_iter().map(|weight| weight <= 0).collect()));
-            let Some(update) = on_conflict else { continue };
+            if on_conflict.is_none() {
+                continue;
+            }
             for keys in batches::cut(located.bytes_by_key(usize::MAX), batch_bytes) {
                 let existing = located.slice(keys.clone()).all(None).await?;
-                let (before, after) = self.update(update, existing, &proposed.slice(keys))?;
+                let excluded = proposed.slice(keys).take(&UInt32Array::from(existing.keys));
+                let (before, after) = self.results(&operation, &excluded, &existing.changes)?;
                 bytes += before.bytes() + after.bytes();
                 self.make_room(bytes)?;
                 old.push(before);
@@ -178,33 +181,9 @@ impl DmlExecutor<'_> {
         Ok((old, new))
     }
 
-    /// Those `existing` rows that a conflict with the `proposed` ones updates, and what they become.
-    fn update(&self, update: &ConflictUpdate, existing: Found, proposed: &Changes) -> Result<(Changes, Changes)> {
-        let mut old = existing.changes;
-        let excluded = proposed.take(&UInt32Array::from(existing.keys));
-        let mut both =
-            Changes { columns: [&old.columns[..], &excluded.columns].concat(), weights: old.weights.clone() };
-        if let Some(filter) = &update.filter {
-            let holds = truth(&Scalar::from(filter).evaluate(&*self.host.compiler, &both)?);
-            (old, both) = (old.filter(&holds), both.filter(&holds));
-        }
-        let updated = self.new_rows(&update.row, &both, &old)?;
-        Ok((old, updated))
-    }
-
-    /// The rows that replace `old`, computed from `inputs`. A hidden key is kept.
-    fn new_rows(&self, row: &[Expr], inputs: &Changes, old: &Changes) -> Result<Changes> {
-        let (mut new, key) = (old.clone(), self.latest.layout().key_columns());
-        for (index, (expr, column)) in row.iter().zip(&self.table.columns).enumerate() {
-            new.columns[index] = metered(|| Scalar::from(expr).evaluate(&*self.host.compiler, inputs))??;
-            if (column.not_null || key.contains(&index)) && new.columns[index].null_count() > 0 {
-                let (column, table) = (&column.name, &self.table.name);
-                let message =
-                    format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
-                return Err(SqlState::NOT_NULL_VIOLATION.error(message));
-            }
-        }
-        Ok(new)
+    /// What each key that an `operation` writes has before and after. A session computes a transaction's rows in the same way.
+    fn results(&self, operation: &Operation, rows: &Changes, old: &Changes) -> Result<(Changes, Changes)> {
+        metered(|| operation.results(rows, old, &*self.host.compiler))?
     }
 
     fn may_change_keys(&self, action: &Action) -> bool {

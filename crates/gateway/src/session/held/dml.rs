@@ -8,16 +8,15 @@ use futures::{TryStreamExt, stream};
 use seamline_core::cluster::Snapshot;
 use seamline_core::expr::Selection;
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, Digest, Operation, RowMap, Step, duplicate_key, repeated_conflict};
+use seamline_core::write::{
+    Action, Digest, NEW_ROWS_AT_ONCE, Operation, RowMap, Step, duplicate_key, repeated_conflict,
+};
 use seamline_core::{Changes, Result};
 use seamline_sql::SqlCompiler;
 
 use super::bulk::{is_volatile, too_large};
 use super::columns::{all_columns, key_columns, only_keys};
 use super::table::{Table, lookups};
-
-/// How many new rows are computed before their size is checked, as each may be far larger than the old.
-const NEW_ROWS_AT_ONCE: usize = 4096;
 
 /// What a DML statement has done to its transaction's view of a table.
 #[derive(Clone)]
