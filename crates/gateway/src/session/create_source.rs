@@ -4,7 +4,7 @@
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
 //!
 //! In a string, a new table takes effect at once, and leaves the changes before it held, so that later statements can read it.
-//! One that depends on those changes is held with them. So is a change to an existing source that may remove rows.
+//! One that depends on those changes is held with them. So is any change to an existing source.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::source::Secret;
-use seamline_core::{Catalog, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use tokio::time::{Instant, timeout};
 
 use super::create_view::{CANCEL_TIMEOUT, beside_commit, stays, undone};
@@ -163,15 +163,30 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<()> {
         let table = catalog.get(id).expect("bound in this catalog");
-        // Another copy of a followed table has the rows that it is to have anyway.
-        let is_harmless = matches!(command.inner(), Command::Recopy(..)) && table.follows_database();
-        let is_held = self.holds_changes() && (!is_harmless || self.transaction().held.has_touched_source(catalog, id));
-        match is_held {
-            true => self.hold_source(id, command, interrupt).await?,
-            false => drop(self.command(command, interrupt).await?),
+        let is_recopy = matches!(command.inner(), Command::Recopy(..)) && table.follows_database();
+        let is_held = self.holds_changes();
+        if !is_held {
+            self.command(command, interrupt).await?;
+        } else if is_recopy && !self.transaction().held.has_touched_source(catalog, id) {
+            interrupt.guard(self.hold_change(Change::Command(command))).await?;
+            self.transaction().held.note_recopy(id);
+        } else {
+            self.hold_source(id, command, interrupt).await?;
         }
         notices.into_iter().for_each(|notice| self.notice(notice));
         if is_held { Ok(()) } else { self.await_change(id, &table.name, interrupt).await }
+    }
+
+    /// Copies the followed tables that a string has refreshed, if a statement has failed with `error` for lack of that. Says whether
+    /// it has. The string's other changes stay held, as another copy has just the rows that the table is to have anyway.
+    pub(super) async fn recopy_for(&mut self, error: &Error, interrupt: &Interrupt) -> Result<bool> {
+        let recopies = self.transaction().held.take_recopies(error);
+        for (id, command) in &recopies {
+            let catalog = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
+            self.command(command.clone(), interrupt).await?;
+            self.await_change(*id, catalog.get(*id).map_or("", |table| &table.name), interrupt).await?;
+        }
+        Ok(!recopies.is_empty())
     }
 
     async fn await_change(&self, id: RelationId, name: &str, interrupt: &Interrupt) -> Result<()> {

@@ -285,6 +285,7 @@ impl Session {
                     (self.transaction().held, replans) = (Default::default(), replans + 1);
                 }
                 Err(error) if self.spill_for(&error, interrupt).await? => {}
+                Err(error) if self.recopy_for(&error, interrupt).await? => {}
                 Err(error) if self.stage_view_for(&error, interrupt).await? => {}
                 Err(error) => self.commit_early(error, interrupt).await?,
                 Ok(Response::Rows(rows)) => {

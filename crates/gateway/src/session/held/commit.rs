@@ -148,7 +148,7 @@ impl Session {
         }
         let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
         let sources =
-            held.sources.iter().filter_map(|&id| Some((name(id)?, id.provisional_place().is_some()))).collect();
+            held.copied_tables().filter_map(|id| Some((name(id)?, id.provisional_place().is_some()))).collect();
         let indexes = take(&mut held.indexes);
         drop(held);
         self.await_sources(sources, interrupt).await?;

@@ -60,6 +60,8 @@ pub struct Held {
     pub staging: Vec<Staging>,
     /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
     pub sources: BTreeSet<RelationId>,
+    /// The followed tables that it is to copy again, each with the index of that change. See [`Self::take_recopies`].
+    recopies: Vec<(RelationId, usize)>,
     /// The names of the indexes that a string has created. They are built after the commit, which waits for them.
     indexes: Vec<String>,
     /// Its turn at the memory for large writes. Its statements use this one, as a second claim could wait for the first.
@@ -79,6 +81,10 @@ pub struct Held {
 pub fn refusal(what: &str) -> Error {
     SqlState::NOT_SUPPORTED
         .error(format!("a transaction cannot {what}. Commit first, use autocommit, or SET atomic_blocks = off"))
+}
+
+fn needs_recopies() -> Error {
+    SqlState::POSTPONED.error("use a table that it has refreshed")
 }
 
 impl Held {
@@ -117,6 +123,24 @@ impl Held {
         let is_altered = self.draft.as_ref().is_some_and(|it| it.base.get(table) != it.catalog.get(table));
         // Tables may share a slot.
         !self.sources.is_empty() || is_altered || self.has_changed(table) || self.has_changed_rejects(catalog, table)
+    }
+
+    /// Notes that its last change has a followed `table` copied again.
+    pub fn note_recopy(&mut self, table: RelationId) {
+        self.recopies.push((table, self.changes.len() - 1));
+    }
+
+    /// Gives up those changes, if a statement has failed with `error` because it can't wait for them until the commit.
+    pub fn take_recopies(&mut self, error: &Error) -> Vec<(RelationId, Command)> {
+        if *error != needs_recopies() {
+            return Vec::new();
+        }
+        self.draft = None;
+        let take = |(table, index): (_, usize)| {
+            let nothing = Change::Command(Command::Together(Vec::new()));
+            (table, std::mem::replace(&mut self.changes[index].1, nothing).into_command())
+        };
+        self.recopies.drain(..).map(take).collect()
     }
 
     /// Whether its changes come to the same if the table of this `creation` is committed before them.

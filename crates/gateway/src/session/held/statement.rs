@@ -17,7 +17,7 @@ use super::read_set::ReadSet;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
-use super::{Change, Held, refusal};
+use super::{Change, Held, needs_recopies, refusal};
 use crate::session::{Block, Place, Session};
 
 impl Held {
@@ -26,11 +26,12 @@ impl Held {
     /// > Only a `FLUSH`, a new view or a read of a view has a string's writes, truncations and drops committed before its end.
     pub fn admit(&self, statement: &Statement, tag: &str, catalog: &Catalog) -> Result<()> {
         let is_view = |id| catalog.get(id).is_some_and(|it| it.view().is_some());
-        let is_outdated =
-            |id| self.has_changed(id) || self.sources.contains(&id) || self.has_changed_rejects(catalog, id);
+        let is_outdated = |id| {
+            self.has_changed(id) || self.copied_tables().any(|it| it == id) || self.has_changed_rejects(catalog, id)
+        };
         let is_outdated_view = |id| is_view(id) && catalog.with_all_upstream(id).into_iter().any(is_outdated);
         let rejects_of = |table| catalog.get(table).map_or(table, |it| it.rejects_id(table));
-        let awaits_copy = |id| self.sources.iter().any(|&table| [table, rejects_of(table)].contains(&id));
+        let awaits_copy = |id| self.copied_tables().any(|table| [table, rejects_of(table)].contains(&id));
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let (what, may_commit_data) = match statement {
             _ if self.is_empty() => return Ok(()),
@@ -70,11 +71,19 @@ impl Held {
             }
             _ => return Ok(()),
         };
+        if !self.recopies.is_empty() {
+            return Err(needs_recopies());
+        }
         let has_changed_data = !self.write_sets.is_empty() || self.draft.as_ref().is_some_and(|it| it.has_changed_data);
         match self.is_implicit && (may_commit_data || !has_changed_data) {
             true => Err(SqlState::POSTPONED.error(what)),
             false => Err(self.needs_commit(what)),
         }
+    }
+
+    /// The tables whose copies are waited for after the commit.
+    pub(super) fn copied_tables(&self) -> impl Iterator<Item = RelationId> {
+        self.sources.iter().chain(self.recopies.iter().map(|(table, _)| table)).copied()
     }
 
     /// The error for what the client must first have these changes committed for.
