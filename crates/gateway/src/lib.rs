@@ -17,6 +17,7 @@ mod flight;
 mod gateway;
 mod guard;
 mod http;
+mod leftovers;
 mod lobby;
 mod login;
 mod port;

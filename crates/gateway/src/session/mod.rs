@@ -61,6 +61,7 @@ pub use self::rights::Permit;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
 use self::temporary::TemporarySchema;
+pub use self::temporary::{drop_temporary_schemas, sweep_temporary_schemas};
 pub use self::transaction::Restart;
 use self::transaction::{Transaction, unless_refused};
 use crate::counters::COUNTERS;

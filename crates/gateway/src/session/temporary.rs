@@ -1,10 +1,12 @@
 //! Temporary tables. They are ordinary tables, in a schema that only their session can name, and that is dropped as it ends.
 //!
-//! A worker that dies leaves its sessions' schemas behind. The next session that has a temporary table sweeps those away.
+//! A worker that dies leaves its sessions' schemas behind, and so does a backup. The next worker to start sweeps those away, or
+//! the next session that has a temporary table; or else any worker, after a long time.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::catalog::name::{TEMPORARY, is_temporary, split};
 use seamline_core::cluster::{Cluster, Command};
@@ -14,6 +16,8 @@ use super::recovery::persist;
 
 /// How long a session must be missing before its schema is swept. Its worker may only have been slow to answer.
 const GRACE: Duration = Duration::from_secs(20);
+/// The same where nothing suggests that it has ended. A paused worker's sessions keep their tables for this long.
+const LONG_GRACE: Duration = Duration::from_secs(600);
 
 /// One session's schema for temporary tables, which is created with the first of them.
 pub struct TemporarySchema {
@@ -33,7 +37,7 @@ impl TemporarySchema {
     /// Must be called before a statement creates a relation in a `schema`.
     pub fn note_creation(&mut self, schema: &str) {
         if schema == self.name && !std::mem::replace(&mut self.may_exist, true) {
-            tokio::spawn(sweep(self.cluster.clone()));
+            tokio::spawn(sweep(Arc::downgrade(&self.cluster), GRACE));
         }
     }
 
@@ -61,14 +65,12 @@ impl TemporarySchema {
         Ok(())
     }
 
-    /// The `catalog` without other sessions' temporary tables, if it has any.
-    pub fn without_others(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
+    /// The `catalog` without other sessions' temporary tables, and without staging tables if it `hides_staging`; unless it has none.
+    pub fn without_others(&self, catalog: &Catalog, hides_staging: bool) -> Option<Arc<Catalog>> {
         let mut listed = None;
         for (id, relation) in catalog.iter() {
-            if let (schema, _) = split(&relation.name)
-                && is_temporary(schema)
-                && schema != self.name
-            {
+            let (schema, _) = split(&relation.name);
+            if is_temporary(schema) && schema != self.name || hides_staging && relation.is_staging_table() {
                 listed.get_or_insert_with(|| catalog.clone()).apply(&Definition::Drop(id));
             }
         }
@@ -100,20 +102,42 @@ async fn drop_schema(cluster: &dyn Cluster, name: &str) -> Result<()> {
     persist(|| cluster.command(command.clone())).await.map(drop)
 }
 
-/// Drops the temporary schemas whose sessions are gone.
-async fn sweep(cluster: Arc<dyn Cluster>) -> Result<()> {
-    let catalog = cluster.snapshot().await?.catalog().clone();
-    let mut orphans = Vec::from_iter(catalog.schemas().filter(|name| is_temporary(name)).map(String::from));
-    drop(catalog);
-    for pause in [Duration::ZERO, GRACE] {
-        if !orphans.is_empty() {
-            tokio::time::sleep(pause).await;
-            let sessions = cluster.sessions().await?;
-            orphans.retain(|name| sessions.iter().all(|it| name[TEMPORARY.len()..].parse() != Ok(it.pid)));
-        }
-    }
-    for name in orphans {
-        drop_schema(&*cluster, &name).await?;
+/// The committed temporary schemas, each with its session's process id.
+async fn schemas(cluster: &dyn Cluster) -> Result<Vec<(String, i32)>> {
+    let catalog = persist(|| cluster.snapshot()).await?.catalog().clone();
+    let all = catalog.schemas().filter(|name| is_temporary(name));
+    Ok(all.filter_map(|name| Some((name.into(), name[TEMPORARY.len()..].parse().ok()?))).collect())
+}
+
+/// Drops the temporary schemas of the sessions with these `pids`.
+pub async fn drop_temporary_schemas(cluster: &dyn Cluster, pids: &[i32]) -> Result<()> {
+    if !pids.is_empty() {
+        let mut own = schemas(cluster).await?;
+        own.retain(|(_, pid)| pids.contains(pid));
+        try_join_all(Vec::from_iter(own.iter().map(|(name, _)| drop_schema(cluster, name)))).await?;
     }
     Ok(())
+}
+
+/// Drops the temporary schemas whose sessions are gone, and still are after a `grace` period.
+async fn sweep(cluster: Weak<dyn Cluster>, grace: Duration) -> Option<()> {
+    let mut orphans = Vec::from_iter(schemas(&*cluster.upgrade()?).await.ok()?.into_iter().map(|(_, pid)| pid));
+    for pause in [Duration::ZERO, grace] {
+        if !orphans.is_empty() {
+            tokio::time::sleep(pause).await;
+            let cluster = cluster.upgrade()?;
+            let sessions = persist(|| cluster.sessions()).await.ok()?;
+            orphans.retain(|&pid| sessions.iter().all(|it| it.pid != pid));
+        }
+    }
+    drop_temporary_schemas(&*cluster.upgrade()?, &orphans).await.ok()
+}
+
+/// Sweeps as a worker starts, and then for as long as it runs.
+pub async fn sweep_temporary_schemas(cluster: Weak<dyn Cluster>) {
+    let mut grace = GRACE;
+    while cluster.strong_count() > 0 {
+        sweep(cluster.clone(), std::mem::replace(&mut grace, LONG_GRACE)).await;
+        tokio::time::sleep(LONG_GRACE).await;
+    }
 }

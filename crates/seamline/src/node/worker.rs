@@ -106,10 +106,12 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
             resources.memory,
             threads,
         );
+        tokio::spawn(gateway.sweep());
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");
             worker.drain().await;
+            gateway.close().await;
             tracing::info!("left");
         };
         // Only their loops of accepting run on this thread; each connection is a task of the pool's.
@@ -118,7 +120,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
             error = worker.failure() => Err(error.into()),
             never = serve_sql(sql, gateway.clone()) => match never {},
             never = serve_flight(flight, gateway.clone()) => match never {},
-            never = serve_http(http, gateway, identity.access.host()) => match never {},
+            never = serve_http(http, gateway.clone(), identity.access.host()) => match never {},
         }
     })
 }

@@ -166,6 +166,11 @@ impl Statement {
         self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Sources)))
     }
 
+    /// Whether it reads `seamline.storage`.
+    pub fn shows_storage(&self) -> bool {
+        self.scanned().iter().any(|source| matches!(source, Source::System(SystemView::Storage)))
+    }
+
     fn scanned(&self) -> Vec<&Source> {
         let query = match self {
             Self::Query(query)

@@ -123,7 +123,9 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<Arc<dyn Snapshot>> {
         let catalog = self.transaction().held.catalog(commit.catalog()).await?;
-        let listed = statement.lists_relations().then(|| self.temporary.without_others(&catalog)).flatten();
+        let hides_staging = statement.shows_storage() && !self.actor().rights(&catalog)?.is_admin();
+        let is_listing = statement.lists_relations() || hides_staging;
+        let listed = is_listing.then(|| self.temporary.without_others(&catalog, hides_staging)).flatten();
         let transaction = self.transaction();
         if transaction.held.is_empty() && listed.is_none() {
             return Ok(commit);
