@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use super::Catalog;
 use super::name::split;
-use crate::access::{Acl, Principal, Securable};
+use super::revocations::Revocation;
+use crate::access::{Acl, Grant, Principal, Privileges, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
 use crate::{Error, RelationId, Result, SqlState};
 
@@ -80,16 +81,17 @@ impl Catalog {
 
     /// Its own relations and schemas, with the roles and grants of a `later` catalog. They decide who may go on reading.
     ///
-    /// A relation that is gone by then goes by the one that has taken its place: its owner's with its name. Without such a one,
-    /// nothing shows what was revoked before the drop, so only its owner keeps any privilege.
+    /// A relation that is gone by then keeps its grants, but for those that have been revoked since, on it or under its name.
     pub fn with_rights_of(&self, later: &Self) -> Self {
         let mut catalog = Self { users: later.users.clone(), acls: later.acls.clone(), ..self.clone() };
         for (id, gone) in self.iter().filter(|(id, it)| later.get(*id).is_none() && it.index().is_none()) {
             let object = Securable::Relation(id);
-            let owner = self.acl(&object).owner.clone();
-            let heir = later.find(&gone.name).map(|(heir, _)| later.acl(&Securable::Relation(heir)).into_owned());
-            let heir = heir.filter(|acl| acl.owner == owner);
-            catalog.set_acl(&object, &heir.unwrap_or_else(|| Acl::new(owner, object.privileges())));
+            let mut acl = self.acl(&object).into_owned();
+            acl.grants.retain(|Grant { grantee, .. }| match later.revocations.since(&self.revocations) {
+                Some(mut all) => !all.any(|it| it.grantee == *grantee && (it.relation == id || it.name == gone.name)),
+                None => *grantee == acl.owner,
+            });
+            catalog.set_acl(&object, &acl);
         }
         for gone in self.schemas().filter(|it| !later.has_schema(it)).map(|it| Securable::Schema(it.into())) {
             catalog.set_acl(&gone, &self.acl(&gone));
@@ -137,6 +139,20 @@ impl Catalog {
             Securable::FutureRelations(role, _) | Securable::FutureSchemas(role) => {
                 Some(format!("the default privileges of role {role}"))
             }
+        }
+    }
+
+    /// Notes who is to lose `SELECT` on an object, as it gets this `new` list.
+    pub(super) fn note_revocations(&mut self, object: &Securable, new: &Acl) {
+        let &Securable::Relation(relation) = object else { return };
+        let readers = |acl: &Acl| {
+            let grants = acl.grants.iter().filter(|it| !(it.privileges & Privileges::SELECT).is_empty());
+            BTreeSet::from_iter(grants.map(|it| it.grantee.clone()))
+        };
+        let name = self.get(relation).map(|it| it.name.clone()).unwrap_or_default();
+        // An admin needs no grant.
+        for grantee in (&readers(&self.acl(object)) - &readers(new)).into_iter().filter(|it| *it != Principal::ADMIN) {
+            Arc::make_mut(&mut self.revocations).push(Revocation { relation, name: name.clone(), grantee });
         }
     }
 

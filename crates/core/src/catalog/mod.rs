@@ -10,6 +10,7 @@ mod migrate;
 pub mod name;
 mod physical;
 mod relation;
+mod revocations;
 mod shadow;
 mod view;
 
@@ -160,6 +161,8 @@ pub struct Catalog {
     #[serde(default)]
     acls: Arc<BTreeMap<Securable, Arc<Acl>>>,
     #[serde(default)]
+    revocations: Arc<revocations::Revocations>,
+    #[serde(default)]
     settings: Arc<BTreeMap<Principal, BTreeMap<String, String>>>,
     #[serde(default)]
     comments: Arc<BTreeMap<Commented, Arc<str>>>,
@@ -197,6 +200,7 @@ impl Default for Catalog {
             serial_counters: Arc::default(),
             schemas: Arc::default(),
             acls: Arc::default(),
+            revocations: Arc::default(),
             settings: Arc::default(),
             comments: Arc::default(),
             users_before: None,
@@ -387,7 +391,10 @@ impl Catalog {
                 Arc::make_mut(&mut self.schemas).remove(name);
                 self.forget(|object| object.schema() == Some(name));
             }
-            Definition::SetAcl(object, acl) => self.set_acl(object, acl),
+            Definition::SetAcl(object, acl) => {
+                self.note_revocations(object, acl);
+                self.set_acl(object, acl);
+            }
             Definition::SetSettings(role, all) if all.is_empty() => _ = Arc::make_mut(&mut self.settings).remove(role),
             Definition::SetSettings(role, all) => {
                 _ = Arc::make_mut(&mut self.settings).insert(role.clone(), all.clone())
