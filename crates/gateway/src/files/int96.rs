@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Field};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::DataType;
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
@@ -24,8 +24,14 @@ pub fn columns(schema: &SchemaDescriptor) -> Vec<usize> {
 pub fn as_bytes(footer: ParquetMetaData) -> ParquetMetaData {
     let file = footer.file_metadata();
     let schema = Arc::new(SchemaDescriptor::new(retyped(&file.schema_descr().root_schema_ptr())));
-    let file =
-        FileMetaData::new(file.version(), file.num_rows(), file.created_by().map(Into::into), None, schema, None);
+    let file = FileMetaData::new(
+        file.version(),
+        file.num_rows(),
+        file.created_by().map(Into::into),
+        file.key_value_metadata().cloned(),
+        schema,
+        None,
+    );
     ParquetMetaData::new(file, footer.into_builder().take_row_groups())
 }
 
@@ -41,18 +47,12 @@ fn retyped(field: &TypePtr) -> TypePtr {
     Arc::new(field)
 }
 
-/// The timestamps in a column of those bytes, or of lists of them, rounded to microseconds.
+/// The timestamps in a column of those bytes, rounded to microseconds.
 pub fn timestamps(values: &ArrayRef) -> ArrayRef {
     match values.data_type() {
         DataType::FixedSizeBinary(BYTES) => {
             let micros = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(microseconds));
             Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
-        }
-        DataType::List(_) => {
-            let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
-            let elements = timestamps(&elements);
-            let field = Field::new_list_field(elements.data_type().clone(), true);
-            Arc::new(ListArray::new(field.into(), offsets, elements, nulls))
         }
         _ => values.clone(),
     }

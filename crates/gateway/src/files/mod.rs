@@ -3,6 +3,7 @@
 //! A session [lists](external) them and [cuts](split) them into pieces. Each worker is given [tasks](task) of some pieces, which it
 //! [decodes](reader) and writes to a staging table.
 
+mod annotated;
 mod convert;
 mod export;
 mod external;

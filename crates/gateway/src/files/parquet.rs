@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array};
+use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, new_empty_array};
 use arrow::compute::take;
-use arrow::datatypes::Schema;
+use arrow::datatypes::Field;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
@@ -17,6 +17,7 @@ use seamline_sql::{Claim, Target, Type, Zone};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::annotated::{Decode, printer};
 use super::convert::convert;
 use super::external::OpenFile;
 use super::int96;
@@ -54,7 +55,7 @@ pub struct ParquetReader {
 
 enum Source {
     /// A column of the file, and what decodes its values further than the library has.
-    Column(usize, fn(&ArrayRef) -> ArrayRef),
+    Column(usize, Option<Decode>),
     /// The one value that a folder named `column=value` gives.
     Partition(ArrayRef),
 }
@@ -73,7 +74,7 @@ impl ParquetReader {
         let mut sources = Vec::new();
         for (&column, ty) in target.columns.iter().zip(target.types()) {
             let name = &target.relation.columns[column].name;
-            let source = source(metadata.schema(), &int96, &file.file.url, name, ty, zone);
+            let source = source(&metadata, &int96, &file.file.url, name, ty, zone);
             sources.push((source.map_err(|error| at(format!("column {name}"), error))?, ty));
         }
         let is_read =
@@ -148,7 +149,7 @@ impl ParquetReader {
                     return Ok(take(value, &UInt32Array::from(vec![0; batch.num_rows()]), None)?);
                 }
                 Source::Column(index, decode) => {
-                    &decode(batch.column(self.projection.partition_point(|other| other < index)))
+                    &decoded(*decode, batch.column(self.projection.partition_point(|other| other < index)))
                 }
             };
             convert(values, *ty, self.zone).map_err(|error| {
@@ -162,6 +163,15 @@ impl ParquetReader {
         self.rows_before += batch.num_rows() as u64;
         Ok(put.rows)
     }
+}
+
+/// Some `values`, or the elements of some lists, after any `decode`.
+fn decoded(decode: Option<Decode>, values: &ArrayRef) -> ArrayRef {
+    let Some(function) = decode else { return values.clone() };
+    let Some(lists) = values.as_list_opt::<i32>() else { return function(values) };
+    let (_, offsets, elements, nulls) = lists.clone().into_parts();
+    let elements = decoded(decode, &elements);
+    Arc::new(ListArray::new(Field::new_list_field(elements.data_type().clone(), true).into(), offsets, elements, nulls))
 }
 
 /// One value. A slice of a list would keep the elements of all.
@@ -198,7 +208,15 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, Vec<usize>)> {
 }
 
 /// Where the file at `url` has a column. A name in another case counts if it is the only such.
-fn source(schema: &Schema, int96: &[usize], url: &str, name: &str, ty: Type, zone: Zone) -> Result<Source> {
+fn source(
+    metadata: &ArrowReaderMetadata,
+    int96: &[usize],
+    url: &str,
+    name: &str,
+    ty: Type,
+    zone: Zone,
+) -> Result<Source> {
+    let schema = metadata.schema();
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
     };
@@ -206,8 +224,14 @@ fn source(schema: &Schema, int96: &[usize], url: &str, name: &str, ty: Type, zon
     match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
         // A wrong type shows without any rows.
         (&[index], _) | ([], &[index]) => {
-            let decode = if int96.contains(&index) { int96::timestamps } else { ArrayRef::clone };
-            convert(&decode(&new_empty_array(schema.field(index).data_type())), ty, zone)?;
+            let decode = match ty.element().unwrap_or(ty) {
+                _ if int96.contains(&index) => Some(int96::timestamps as Decode),
+                Type::Text | Type::Varchar(_) | Type::Character(_) => {
+                    printer(metadata.metadata().file_metadata(), index)
+                }
+                _ => None,
+            };
+            convert(&decoded(decode, &new_empty_array(schema.field(index).data_type())), ty, zone)?;
             Ok(Source::Column(index, decode))
         }
         ([], []) => {
