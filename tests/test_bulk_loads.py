@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import in_background, known_issue, outcome, patiently, refused, shows_bug, until
+from harness import in_background, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.cluster import seamline
 from harness.loads import STAGING
@@ -282,10 +282,6 @@ def test_a_load_takes_its_place_among_a_blocks_statements(cluster, folder, key):
                         f"INSERT INTO twin SELECT generate_series({n}, {n + 2}), {n}",
                     )
                 result = outcome(ours, own)
-                if result.sqlstate == "54000":
-                    ours.execute("ROLLBACK TO s")
-                    twins.execute("ROLLBACK TO s")
-                    continue
                 loads += statement == "COPY"
                 assert (result.sqlstate, result.rows) == (None, outcome(twins, other).rows), (script, own, result)
             assert cluster.sql("SELECT * FROM t ORDER BY 1, 2") == cluster.sql("SELECT * FROM twin ORDER BY 1, 2"), (
@@ -420,17 +416,15 @@ def test_a_boolean_of_parquet_goes_into_text_as_by_a_cast(cluster, folder):
     assert cluster.sql("SELECT * FROM t") == [("true",)]
 
 
-@known_issue("some of Parquet's types go into text in another form than a cast gives, or not at all")
 @pytest.mark.parametrize(
     "values, text",
     [
         (pa.array([90], pa.duration("s")), "00:01:30"),
+        (pa.array([-90_000_500], pa.duration("ms")), "-25:00:00.5"),
         (pa.array([b"\xff" * 16], pa.uuid()), str(uuid.UUID(bytes=b"\xff" * 16))),
     ],
 )
 def test_a_value_of_parquet_goes_into_text_as_by_a_cast(cluster, folder, values, text):
     cluster.sql("CREATE TABLE t (v text)")
-    with contextlib.suppress(psycopg.DataError, psycopg.errors.DatatypeMismatch):
-        cluster.sql(f"COPY t FROM '{write(folder / 'a.parquet', {'v': values})}'")
-    with shows_bug():
-        assert cluster.sql("SELECT * FROM t") == [(text,)]
+    cluster.sql(f"COPY t FROM '{write(folder / 'a.parquet', {'v': values})}'")
+    assert cluster.sql("SELECT * FROM t") == [(text,)]

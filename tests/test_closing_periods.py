@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import in_background, known_issue, patiently, shows_bug, until
+from harness import in_background, patiently, until
 
 GUIDE = (Path(__file__).parents[1] / "docs/closing-periods.md").read_text()
 SET_UP, CLOSE, DELETE, RETAIN = re.findall(r"(?s)```sql\n(.*?)```", GUIDE)
@@ -77,11 +77,9 @@ def totals_seen(cluster, at_once):
     return seen
 
 
-@known_issue("closing a day drops late rows that were counted", strict=False)
 def test_closing_a_day_keeps_the_late_rows_that_were_counted_while_it_was_open(cluster):
     seen = totals_seen(cluster, at_once=True)
-    with shows_bug():
-        assert not [(before, after) for before, after in itertools.pairwise(seen) if after < before]
+    assert not [(before, after) for before, after in itertools.pairwise(seen) if after < before]
 
 
 def test_control_closing_a_day_after_its_late_rows_keeps_them(cluster):

@@ -1,5 +1,7 @@
 """Under REPEATABLE READ and SERIALIZABLE, strings and lone statements come out as in some serial order."""
 
+import itertools
+import threading
 import time
 
 import psycopg
@@ -7,6 +9,7 @@ import pytest
 
 from harness import PATIENCE_S, in_background, outcome, patiently
 from harness.oracle import tags
+from harness.pipelines import pipeline
 
 
 def serializable(cluster, worker, string):
@@ -122,8 +125,98 @@ def test_control_serializable_strings_in_turn_have_no_write_skew(launch):
     go_off_call(launch, overlap=False)
 
 
+@pytest.mark.parametrize("flush", ["", "FLUSH; "])
 @pytest.mark.parametrize("string", ["SELECT n FROM t; {}UPDATE t SET n = 2", "UPDATE t SET n = 2; {}SELECT n FROM t"])
-def test_an_isolated_string_needs_a_flush_between_a_query_and_a_write(cluster, string):
+def test_an_isolated_string_both_queries_and_writes(cluster, string, flush):
     cluster.sql("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
-    assert (serializable(cluster, 0, string.format("")), cluster.value("SELECT n FROM t")) == ("0A000", 1)
-    assert sorted(serializable(cluster, 0, string.format("FLUSH; "))) == ["FLUSH", "SELECT 1", "UPDATE 1"]
+    assert sorted(serializable(cluster, 0, string.format(flush))) == ["FLUSH"] * bool(flush) + ["SELECT 1", "UPDATE 1"]
+    assert cluster.value("SELECT n FROM t") == 2
+
+
+def commits_after(cluster, statements, *others):
+    """Whether a serializable pipeline commits, if some `others` have done so since it was answered."""
+    with cluster.connect() as connection:
+        connection.execute("SET default_transaction_isolation = serializable")
+        told = pipeline(connection, statements, {len(statements) - 1: lambda: cluster.sql(*others)})
+    assert isinstance(told, list) or told == "40001", told
+    return told != "40001"
+
+
+def test_no_definition_removes_a_row_that_came_after_its_table_was_read(cluster):
+    ends = ["TRUNCATE q", "DROP TABLE q", "ALTER TABLE q DROP n", "ALTER TABLE q RENAME TO old", "DELETE FROM q"]
+    for read, end in itertools.product(["SELECT * FROM q", "CREATE TABLE archive AS SELECT * FROM q"], ends):
+        for other, commits in ("INSERT INTO q VALUES (2)", False), ("INSERT INTO unread VALUES (2)", True):
+            cluster.sql("""DROP TABLE IF EXISTS q, archive, old, unread; CREATE TABLE unread (k int);
+                CREATE TABLE q (k int PRIMARY KEY, n int); INSERT INTO q VALUES (1)""")
+            assert commits_after(cluster, [read, end], other) == commits, (read, end, other)
+
+
+#: Queries that read the rows of `t` in group 1, or what views make of those.
+READS = [
+    "SELECT n FROM t WHERE k = 1",
+    "SELECT sum(n) FROM t WHERE g = 1",
+    "SELECT count(*) FROM t WHERE g = 1 AND n > 0",
+    "SELECT * FROM sums WHERE g = 1",
+    "SELECT * FROM sums WHERE g < 2",
+    "SELECT * FROM copies WHERE g < 2",
+    "INSERT INTO log SELECT total FROM sums WHERE g < 2",
+    "UPDATE log SET n = (SELECT max(n) FROM t WHERE g < 2)",
+]
+
+
+@pytest.mark.parametrize("rows", [100, 300_000])
+def test_only_a_change_to_the_rows_that_were_read_is_a_conflict(launch, rows):
+    cluster = launch(workers=2)
+    cluster.sql(
+        "CREATE TABLE t (k int PRIMARY KEY, g int, n int); CREATE TABLE log (n bigint); INSERT INTO log VALUES (0)",
+        f"INSERT INTO t SELECT k, least(1 + k / 10, 3), 0 FROM generate_series(1, {rows}) k",
+        "CREATE INDEX ON t (g)",
+        "CREATE MATERIALIZED VIEW sums AS SELECT g, sum(n) AS total FROM t GROUP BY g",
+        "CREATE MATERIALIZED VIEW copies AS SELECT g, n FROM t WHERE g < 3",
+    )
+    for read, (key, commits) in itertools.product(READS, [(1, False), (11, True)]):
+        statements = [read, "INSERT INTO log VALUES (0)"]
+        assert commits_after(cluster, statements, f"UPDATE t SET n = 1 - n WHERE k = {key}") == commits, (read, key)
+
+
+def test_values_that_change_places_between_two_reads_are_a_conflict(cluster):
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 1)")
+    statements = ["SELECT n FROM t WHERE k = 1", "SELECT n FROM t WHERE k = 2", "INSERT INTO t VALUES (3, 0)"]
+    assert not commits_after(cluster, statements, "UPDATE t SET n = 1 - n")
+
+
+def test_a_read_of_any_size_commits_unless_its_table_has_changed(launch):
+    cluster = launch(workers=1, memory="128MiB")
+    cluster.sql("CREATE TABLE q AS SELECT k, repeat('x', 4000) AS pad FROM generate_series(1, 5000) k")
+    cluster.sql("CREATE TABLE archive (k int, pad text)")
+    statements = ["INSERT INTO archive SELECT * FROM q", "TRUNCATE q"]
+    assert not commits_after(cluster, statements, "INSERT INTO q VALUES (0)")
+    assert commits_after(cluster, statements, "INSERT INTO archive VALUES (0)")
+    assert cluster.value("SELECT count(*) FROM archive") == 5002
+
+
+@pytest.mark.parametrize("first", ["ALTER TABLE t ADD c int; UPDATE t SET c = k", "DELETE FROM t WHERE k = 2"])
+def test_an_isolated_string_alters_and_updates_a_table_in_turns(cluster, first):
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+    told = serializable(cluster, 0, f"{first}; ALTER TABLE t ADD d int; UPDATE t SET d = k WHERE k = 1 RETURNING d")
+    assert (told[-1], cluster.value("SELECT sum(d) FROM t")) == ("UPDATE 1", 1)
+
+
+def test_a_write_with_a_query_is_not_starved_by_other_writers(cluster):
+    cluster.sql("CREATE TABLE t (n int); CREATE TABLE log (n bigint)")
+    cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t")
+    is_done = threading.Event()
+
+    def write(worker):
+        with cluster.connect(worker) as connection:
+            while not is_done.is_set():
+                connection.execute("INSERT INTO t VALUES (1)")
+
+    writers = [in_background(write, worker) for worker in range(3)]
+    try:
+        for query in ["SELECT count(*) FROM t", "SELECT * FROM total"] * 2:
+            assert serializable(cluster, 0, f"INSERT INTO log {query}") == ["INSERT 0 1"]
+    finally:
+        is_done.set()
+    for writer in writers:
+        writer.result()

@@ -2,14 +2,23 @@
 
 import signal
 
-from harness import known_issue, patiently, shows_bug, until
+from harness import patiently, until
+from test_backup import seamline
 
 
-@known_issue("temporary tables outlast a drain")
 def test_a_drain_leaves_no_temporary_table(launch):
     cluster = launch(workers=2)
     with cluster.connect(1) as session:
         session.execute("CREATE TEMP TABLE scratch AS SELECT generate_series(1, 1000) n")
         cluster.stop(cluster.workers[1], signal.SIGTERM)
-    with shows_bug():
-        until(lambda: not patiently(cluster.sql, "SELECT name FROM seamline.storage"), "its rows are gone")
+    until(lambda: not patiently(cluster.sql, "SELECT name FROM seamline.storage"), "its rows are gone")
+
+
+def test_a_restore_leaves_no_temporary_table(launch, tmp_path):
+    cluster = launch(workers=1)
+    with cluster.connect() as session:
+        session.execute("CREATE TEMP TABLE scratch AS SELECT generate_series(1, 1000) n")
+        seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+    seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")
+    copy = launch(store=tmp_path / "store", workers=1)
+    until(lambda: not patiently(copy.sql, "SELECT name FROM seamline.storage"), "its rows are gone")

@@ -1,74 +1,247 @@
-"""Random transactions give PostgreSQL's answers at the sizes where they spill, are staged, or run in bulk.
+"""Random transactions come out as in PostgreSQL, on each path that size, protocol, rights and isolation can choose.
+
+Some run beside a *rival*, another session's write. Both must then get the answers, and leave the rows, that PostgreSQL
+gives if it runs them in one order or the other. So timing decides only which outcome is seen, never whether it passes.
 
 SEAMLINE_TRANSACTION_SEEDS sets how many seeds are run.
 """
 
+import contextlib
 import os
 import random
+import time
 
+import psycopg
 import pytest
 
-from harness.oracle import tags
+from harness import in_background, team
+from harness.pipelines import answer, pipeline
 
 #: On a worker of 128 MiB, a session can't hold an update of so many rows, and holds one insertion of them but not two.
-ROWS = 9000
-TABLES = {"keyed": "PRIMARY KEY", "keyless": ""}
-TOTALS = "SELECT state, count(*), sum(k), sum(n) FROM {} GROUP BY 1 ORDER BY 1"
+LARGE = 2250
+SMALL = 6
+PAD = "repeat('x', 4000)"
+TABLES = {"keyed": "k int PRIMARY KEY", "keyless": "id serial, k int", "log": "k int PRIMARY KEY"}
+#: Transactions only add to `hits`, so their order makes no difference to it.
+COLUMNS = "state int, n int DEFAULT 0, hits int DEFAULT 0, pad text"
+CONTENTS = "; ".join(
+    [f"SELECT state, count(*), sum(k), sum(n), sum(hits) FROM {table} GROUP BY 1" for table in TABLES]
+    + ["SELECT count(DISTINCT id) FROM keyless"]
+)
+#: What PostgreSQL needs to replace a row, as a plain `INSERT` does here.
+REPLACES = "/* replaces */", "ON CONFLICT (k) DO UPDATE SET state = excluded.state, n = 0, hits = 0"
+CONFLICT, TOO_LARGE = "40001", "54000"
 
 
-class Statements:
-    def __init__(self, seed):
-        self.random, self.last_key = random.Random(seed), 0
+def definition(table):
+    return f"CREATE TABLE {table} ({TABLES[table]}, {COLUMNS})"
+
+
+class Case:
+    """Some tables, a transaction on them, how it is sent, and any rival."""
+
+    def __init__(self, seed, size, has_rival):
+        self.random, self.size, self.last_key, self.names = random.Random(seed), size, 0, 0
+        self.table = self.pick("keyed", "keyed", "keyless")
+        self.form = self.pick("string", "pipeline", "block")
+        self.is_isolated = self.form != "block" and self.random.random() < (0.7 if has_rival else 0.3)
+        self.may_update = self.random.random() < 0.7
+        self.setup = [f"DROP TABLE IF EXISTS {', '.join(TABLES)}", *map(definition, TABLES)]
+        self.setup += [self.insert(self.table, size, "k % 2" if size == SMALL else 0)]
+        self.setup += [f"GRANT SELECT, INSERT, DELETE, TRUNCATE ON {', '.join(TABLES)} TO PUBLIC"]
+        self.statements, self.rival, self.rival_follows = self.transaction(seed), None, None
+        if has_rival:
+            self.add_rival()
+
+    def __str__(self):
+        mode = f"{self.form}, isolated: {self.is_isolated}, may update: {self.may_update}"
+        return "\n  ".join([mode, *self.statements, f"rival: {self.rival}"])
+
+    def pick(self, *choices):
+        return self.random.choice(choices)
+
+    def rows(self, table, first, last, state=0, key="k"):
+        return (
+            f"INSERT INTO {table} (k, state, pad) SELECT {key}, {state}, {PAD} FROM generate_series({first}, {last}) k"
+        )
 
     def insert(self, table, count, state=0):
-        """Its keys are new, as PostgreSQL replaces no row."""
         self.last_key += count
-        keys = f"generate_series({self.last_key - count + 1}, {self.last_key})"
-        return f"INSERT INTO {table} SELECT k, {state}, 0, repeat('x', 1000) FROM {keys} k"
+        return self.rows(table, self.last_key - count + 1, self.last_key, state)
 
-    def write(self, table):
-        old, new = self.random.sample(range(2), 2)
-        where = f"WHERE state = {old}" + self.random.choice(
-            ["", "", " AND k % 1000 = 0", f" AND k > {self.last_key - 3}"]
-        )
-        return self.random.choice(
-            [
-                self.insert(table, self.random.choice([3, ROWS]), new),
-                f"UPDATE {table} SET state = {new}, n = n + 1 {where}",
-                f"UPDATE {table} SET state = 1 - state",
-                f"UPDATE {table} SET n = n + (SELECT 2) {where}",
-                f"DELETE FROM {table} {where}",
-                f"DELETE FROM {table} {where}",
-            ]
+    def where(self):
+        state = f"state = {self.pick(0, 1)}"
+        return "WHERE " + self.pick(state, state, state, f"k = {self.pick(1, 2)}", f"k > {self.last_key - 3}", "k <= 2")
+
+    def query(self):
+        return f"SELECT state, count(*), sum(n) FROM {self.table} {self.where()} GROUP BY 1"
+
+    def write(self, may_update):
+        table, where, count = self.table, self.where(), self.pick(2, self.size)
+        returning = self.pick("", "", "RETURNING k, state") if (self.size, table) == (SMALL, "keyed") else ""
+        choices = [f"DELETE FROM {table} {where} {returning}"] * 2 + [None] * 2
+        if may_update:
+            choices += [f"UPDATE {table} SET state = 1 - state, n = n + 1 {where} {returning}"] * 3
+            choices += [f"UPDATE {table} SET hits = hits + more FROM (SELECT 2 AS more) o {where}"]
+        if table == "keyed":
+            choices += [f"{self.rows(table, 1, count, 1)} ON CONFLICT DO NOTHING"]
+        if table == "keyed" and may_update:
+            action = self.pick("ON CONFLICT (k) DO UPDATE SET n = keyed.n + 5", REPLACES[0])
+            choices += [f"{self.rows(table, 1, count, 1)} {action}"]
+        return self.pick(*choices) or self.insert(table, count, self.pick(0, 1))
+
+    def definitions(self, seed):
+        self.names += 1
+        table, name = self.table, f'"{seed} {self.names}"'
+        if not self.may_update:
+            return [f"TRUNCATE {table}"]
+        return self.pick(
+            [f"TRUNCATE {table}"],
+            [f"TRUNCATE {table} RESTART IDENTITY"],
+            [f"ALTER TABLE {table} ADD {name} int DEFAULT 3"],
+            [f"ALTER TABLE {table} ADD {name} int"],
+            [f"DROP TABLE {table}", definition(table)],
+            [f"CREATE INDEX {name} ON {table} (n)"],
+            [f"CREATE TABLE {name} AS SELECT k, state FROM {table}", f"SELECT sum(k), sum(state) FROM {name}"],
         )
 
-    def transaction(self, table):
-        statements = [self.write(table) for _ in range(self.random.randint(2, 4))]
-        last = self.random.choice([table, "log"])
-        statements += [self.insert(last, ROWS), self.insert(last, ROWS), self.write(table)]
-        if self.random.random() < 0.2:
-            statements.insert(self.random.randrange(len(statements)), f"TRUNCATE {table}")
-        return "; ".join(statements if self.random.random() < 0.8 else ["BEGIN", *statements, "COMMIT"])
+    def failure(self):
+        """Statements of which one fails, whatever the later ones do to its rows."""
+        if self.may_update or self.table != "keyed":
+            return ["SELECT 1 / 0"]
+        first, count = self.last_key + 1, self.pick(1, 2) * self.size
+        taken = self.pick(self.rows("keyed", 1, count), self.rows("keyed", 0, count, key=f"{first} + k % {count}"))
+        self.last_key += count
+        return [taken, self.pick("DELETE FROM keyed", "DELETE FROM keyed", "TRUNCATE keyed", self.query())]
+
+    def transaction(self, seed):
+        if self.is_isolated and self.size == SMALL and self.random.random() < 0.15:
+            return [self.query() for _ in range(3)]
+        statements, savepoints = [], 0
+        for _ in range(self.random.randint(1, 5)):
+            kind = self.random.random()
+            if kind < 0.25:
+                statements += self.definitions(seed)
+            elif kind < 0.4:
+                found = f"SELECT k, state FROM {self.table} {self.where()}"
+                copy = f"INSERT INTO log (k, state) {found} ON CONFLICT DO NOTHING"
+                statements.append(self.pick(self.query(), self.query(), copy))
+            else:
+                statements.append(self.write(self.may_update))
+            if self.form == "block" and self.random.random() < 0.5:
+                statements.append(
+                    self.pick("SAVEPOINT s", *["ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s"] * savepoints)
+                )
+                savepoints += {"SAVEPOINT s": 1, "RELEASE s": -1}.get(statements[-1], 0)
+        if self.size == LARGE:
+            last = self.pick(self.table, self.table, "log")
+            statements += [self.insert(last, count) for count in self.pick([LARGE, LARGE], [2 * LARGE], [])]
+            statements += ["ROLLBACK TO s"] * self.pick(0, savepoints > 0) + [self.write(self.may_update)]
+        return statements + (self.failure() if self.random.random() < (0.1 if self.may_update else 0.5) else [])
+
+    def add_rival(self):
+        """Under READ COMMITTED it only counts or claims a row, as other overlaps need not be serializable."""
+        if self.is_isolated:
+            self.rival = self.write(may_update=True)
+        elif self.random.random() < 0.5:
+            self.rival = f"UPDATE {self.table} SET hits = hits + 1 WHERE k <= 2"
+        else:
+            self.rival = f"DELETE FROM {self.table} WHERE k = 5 AND n = 7"
+            self.setup.append(f"UPDATE {self.table} SET n = 7 WHERE k = 5")
+            self.statements.insert(0, self.rival)
+        self.rival_follows = self.random.randrange(len(self.statements))
+
+
+def answers(connection, string):
+    cursor = connection.execute(string)
+    found = [answer(cursor.pgresult)]
+    while cursor.nextset():
+        found.append(answer(cursor.pgresult))
+    return found
+
+
+def or_sqlstate(function, *arguments):
+    try:
+        return function(*arguments)
+    except psycopg.Error as error:
+        assert error.sqlstate, error
+        return error.sqlstate
+
+
+def block(session, statements, pauses):
+    """The same as `pipeline`, between BEGIN and COMMIT."""
+    found = []
+    with session.transaction():
+        for place, statement in enumerate(statements):
+            found += answers(session, statement)
+            if place in pauses:
+                pauses[place]()
+    return found
+
+
+def run(cluster, session, other, case):
+    """What the transaction and any rival are told."""
+    told = {}
+
+    def rival():
+        told["rival"] = or_sqlstate(answers, other, case.rival)
+
+    def string():
+        told["own"] = or_sqlstate(answers, session, "; ".join(case.statements))
+
+    for it in session, other:
+        it.execute(f"SET default_transaction_isolation = '{'serializable' if case.is_isolated else 'read committed'}'")
+    if case.form != "string":
+        send = block if case.form == "block" else pipeline
+        told["own"] = or_sqlstate(send, session, case.statements, {case.rival_follows: rival})
+    elif case.rival:
+        with cluster.commits_held():
+            both = []
+            for send in rival, string:
+                both.append(in_background(send))
+                time.sleep(0.05)
+        for it in both:
+            it.result()
+    else:
+        string()
+    other.execute("RESET default_transaction_isolation")
+    return told
+
+
+def in_turn(postgres, case, order):
+    """What PostgreSQL tells those that run in this order, and the rows that they leave. It keeps none of that."""
+    strings, told = {"own": "; ".join(case.statements), "rival": case.rival}, {}
+
+    def send(name):
+        with postgres.transaction():
+            return answers(postgres, strings[name].replace(*REPLACES))
+
+    with postgres.transaction(force_rollback=True):
+        postgres.execute("; ".join(case.setup))
+        for name in order:
+            told[name] = or_sqlstate(send, name)
+        return told, answers(postgres, CONTENTS)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEAMLINE_TRANSACTION_SEEDS", "1"))))
-@pytest.mark.parametrize("table", TABLES)
-def test_large_transactions_come_out_as_in_postgres(launch, postgres, table, seed):
-    cluster, statements, committed = launch(workers=2, memory="128MiB"), Statements(f"{table} {seed}"), 0
-    with cluster.connect() as ours, postgres.empty_schema() as theirs:
-        for _ in range(10):
-            setup = ["DROP TABLE IF EXISTS log, " + table]
-            setup += [f"CREATE TABLE {it} (k int {TABLES[table]}, state int, n int, pad text)" for it in (table, "log")]
-            for statement in *setup, statements.insert(table, ROWS):
-                assert tags(ours, statement) == tags(theirs, statement)
-            string = statements.transaction(table)
-            told = tags(ours, string)
-            # Some orders of large statements are beyond the documented limits, and must then change nothing.
-            if told == "54000":
-                ours.execute("ROLLBACK")
-            else:
-                assert told == tags(theirs, string), string
-                committed += 1
-            for query in map(TOTALS.format, [table, "log"]):
-                assert ours.execute(query).fetchall() == theirs.execute(query).fetchall(), string
-    assert committed > 0
+@pytest.mark.parametrize("has_rival", [False, True], ids=["alone", "rival"])
+@pytest.mark.parametrize("size, count", [(SMALL, 100), (LARGE, 20)], ids=["small", "large"])
+def test_transactions_come_out_as_in_postgres(launch, postgres, monkeypatch, size, count, has_rival, seed):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster, differences, refusals = team.set_up(launch(workers=2, memory="128MiB")), [], 0
+    # Some orders of large statements are beyond the documented limits. Whatever is refused must change nothing.
+    excuses = [CONFLICT] * has_rival + [TOO_LARGE] * (size == LARGE)
+    with cluster.connect() as owner, cluster.connect(1) as other, contextlib.closing(postgres.empty_schema()) as theirs:
+        sessions = {True: owner, False: team.log_in(cluster, "ana")}
+        owner.prepare_threshold = other.prepare_threshold = theirs.prepare_threshold = None
+        for number in range(count):
+            case = Case(f"{size} {has_rival} {seed} {number}", size, has_rival)
+            other.execute("; ".join(case.setup))
+            told = run(cluster, sessions[case.may_update], other, case)
+            refusals += told["own"] in excuses
+            told = {name: it for name, it in told.items() if it not in excuses}
+            ours = told, answers(other, CONTENTS)
+            if all(ours != in_turn(theirs, case, order) for order in (told, reversed(told))):
+                differences.append(f"{number}: {case}\n  here: {ours}\n  there: {in_turn(theirs, case, told)}")
+    assert not differences, "\n".join(differences)
+    assert refusals < count * (0.75 if has_rival else 0.5)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import outcome
+from harness import outcome, team
 from harness.loads import STAGING
 
 
@@ -30,3 +30,14 @@ def test_only_its_session_lists_a_temporary_table(cluster):
         owner.execute("CREATE TEMP TABLE mine (id int PRIMARY KEY, n int); CREATE INDEX mine_n ON mine (n)")
         assert owner.execute(listing).fetchall() == [("mine",), ("mine_n",), ("mine_pkey",)]
         assert cluster.sql(listing) == []
+
+
+def test_only_an_admin_sees_the_sizes_of_others_private_tables(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster = team.set_up(launch(workers=1), team.TABLES)
+    ana, bob = team.log_in(cluster, "ana"), team.log_in(cluster, "bob")
+    ana.execute("CREATE TEMP TABLE own (n int)")
+    bob.execute("CREATE TEMP TABLE secret (n int)")
+    bob.execute("BEGIN; CREATE TABLE bob.staged AS SELECT 1 AS n")
+    names = [name.split(".")[-1] for (name,) in ana.execute("SELECT name FROM seamline.storage")]
+    assert (sorted(names), cluster.value("SELECT count(*) FROM seamline.storage")) == (["orders", "own", "pay"], 5)

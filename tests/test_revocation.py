@@ -74,6 +74,24 @@ def test_a_revoke_holds_for_a_view_that_has_been_replaced_or_dropped(cluster, no
                 assert session.execute(statement).fetchall() == [(1, "confidential")]
 
 
+def test_a_block_keeps_its_epoch_unless_its_own_right_is_revoked(cluster):
+    drop, rename = "DROP MATERIALIZED VIEW m", "ALTER MATERIALIZED VIEW m RENAME TO n"
+    replace, revoke = "CREATE OR REPLACE MATERIALIZED VIEW m AS SELECT 2 AS id", "REVOKE SELECT ON m FROM "
+    system_views = [f"SELECT count(*) FROM seamline.{view}" for view in ("views", "sources", "sinks")]
+    for changes in [drop], [replace, rename], [drop, replace], [revoke + "bob", drop], [f"{revoke}ana; {drop}"]:
+        cluster.sql("DROP MATERIALIZED VIEW IF EXISTS m, n", "CREATE MATERIALIZED VIEW m AS SELECT * FROM orders")
+        cluster.sql("GRANT SELECT ON m TO ana, bob")
+        ana = team.log_in(cluster, "ana")
+        ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+        cluster.sql(*changes)
+        if "ana" in changes[0]:
+            with refused("42501"):
+                ana.execute("SELECT * FROM m")
+        else:
+            assert ana.execute("SELECT * FROM m").fetchall() == [(1,)]
+            assert all(ana.execute(query).fetchall() for query in system_views)
+
+
 def test_a_revoke_ends_a_drivers_cursor(cluster):
     cluster.sql("INSERT INTO pay SELECT generate_series(2, 5000)")
 

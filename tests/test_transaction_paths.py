@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from harness import in_background, outcome, patiently
+from harness import Upstream, in_background, outcome, patiently
 from harness.oracle import tags
 
 BODY_BYTES = 2000
@@ -292,3 +292,23 @@ def test_a_block_of_any_size_replaces_a_row_beside_a_new_serial_number(launch, r
     fill = [f"INSERT INTO log SELECT repeat('x', 1000) FROM generate_series(1, {rows})"] * 3
     cluster.sql("BEGIN", *fill, "INSERT INTO t VALUES (DEFAULT, repeat('x', 2000000)), (1, 'newer')", "COMMIT")
     assert cluster.sql("SELECT length(pad) FROM t ORDER BY id") == [(5,), (2000000,)]
+
+
+@pytest.mark.parametrize("first", ["INSERT INTO t VALUES (0, 1)", "UPDATE t SET n = 1 WHERE k = 0"])
+def test_a_large_update_does_not_meet_a_row_that_its_block_has_replaced(launch, first):
+    cluster = launch(workers=2, memory="128MiB")
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY, n int, pad text)")
+    cluster.sql("INSERT INTO t SELECT k, sign(k), repeat('x', 4000) FROM generate_series(0, 2249) k")
+    cluster.sql("BEGIN", first, "UPDATE t SET n = 2 / n", "COMMIT")
+    assert cluster.value("SELECT sum(n) FROM t") == 4500
+
+
+def test_a_string_that_fails_has_not_refreshed_a_followed_table(stack, launch):
+    """The error's detail would say that a statement remains in effect."""
+    upstream, cluster = stack.enter_context(Upstream()), launch(workers=1)
+    upstream.sql("CREATE TABLE f (id int PRIMARY KEY); INSERT INTO f VALUES (7)")
+    cluster.sql(f"CREATE TABLE f {upstream.source('f')}")
+    with pytest.raises(psycopg.errors.DivisionByZero) as failure:
+        cluster.sql("SET background_ddl = on", "REFRESH TABLE f; SELECT 1 / 0")
+    assert not failure.value.diag.message_detail
+    assert cluster.sql("SELECT * FROM f") == cluster.sql("REFRESH TABLE f; SELECT 1", "SELECT * FROM f") == [(7,)]

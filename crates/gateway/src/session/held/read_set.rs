@@ -49,6 +49,12 @@ impl ReadSet {
         }
     }
 
+    /// The same for all rows and columns of a `relation`.
+    pub(super) fn note_whole(&self, commit: &Arc<dyn Snapshot>, relation: RelationId) {
+        let columns = commit.catalog().get(relation).map(|it| it.visible()).unwrap_or_default();
+        self.note(commit, &Read { relation, selection: Default::default(), columns });
+    }
+
     /// Returns what forgets the reads from now on, for a statement that is to be run in another way.
     pub(super) fn undo(&self) -> impl FnOnce() + use<> {
         let (this, count) = (self.clone(), self.0.lock().exact.len());

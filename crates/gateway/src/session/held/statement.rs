@@ -127,7 +127,7 @@ impl Session {
         let is_listing = statement.lists_relations() || hides_staging;
         let listed = is_listing.then(|| self.temporary.without_others(&catalog, hides_staging)).flatten();
         let transaction = self.transaction();
-        if transaction.held.is_empty() && listed.is_none() {
+        if transaction.held.is_blank() && listed.is_none() {
             return Ok(commit);
         }
         let read = Vec::from_iter(statement.relations());
@@ -141,6 +141,10 @@ impl Session {
                     .held
                     .needs_commit("read a table after it has changed the rejects that block it"));
             }
+        }
+        // A cursor may go on reading after the commit.
+        if let (Statement::Declare { hold: true, .. }, Some(reads)) = (statement, &transaction.held.reads) {
+            read.iter().for_each(|&relation| reads.note_whole(&commit, relation));
         }
         // A statement without a query only looks for free serial numbers.
         let commit = if read.is_empty() { commit } else { transaction.held.noting_reads(commit) };
