@@ -41,3 +41,16 @@ def test_a_stream_that_arrives_after_its_successor_is_fenced(launch, restarts):
             send(Stream(cluster, "log", SCHEMA, worker=worker, token=older), 2, 666)
     send(successor, 2, 2)
     assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_token_of_a_table_that_has_been_replaced_fences_nothing(launch):
+    cluster, tokens = launch(workers=2), []
+    for _ in range(2):
+        cluster.sql("DROP TABLE IF EXISTS log; CREATE TABLE log (n bigint)")
+        tokens.append(until(lambda: new_token(cluster), "it has a token"))
+    successor = Stream(cluster, "log", SCHEMA, token=tokens[1])
+    send(successor, 1, 1)
+    with pytest.raises(pa.ArrowException, match="has taken over"):
+        send(Stream(cluster, "log", SCHEMA, token=tokens[0]), 2, 666)
+    send(successor, 2, 2)
+    assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]

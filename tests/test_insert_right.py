@@ -98,14 +98,18 @@ def test_an_insert_of_any_size_may_not_repeat_a_key(launch, monkeypatch, rows):
         team.log_in(cluster, "ana").execute(insert)
 
 
-def stream(worker, producer, first, *batches):
-    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error."""
+def stream(worker, producer, first, *batches, between=None):
+    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error.
+    It calls `between` once each batch but the last has been acknowledged."""
     options = flight.FlightCallOptions(headers=[(b"authorization", basic("ana", team.PASSWORD).encode())], timeout=60)
     acknowledged = 0
     with flight.connect(worker.flight) as client:
         writer, reader = client.do_put(flight.FlightDescriptor.for_path("pay", producer), SCHEMA, options)
         try:
             for offset, rows in enumerate(batches, start=first):
+                if offset > first and between:
+                    acknowledged += reader.read() is not None
+                    between()
                 keys, deletes = zip(*rows, strict=True)
                 batch = pa.record_batch([keys, [producer] * len(keys), deletes], SCHEMA)
                 writer.write_with_metadata(batch, b'{"offset": %d}' % offset)
@@ -139,4 +143,12 @@ def test_a_stream_replaces_a_row_only_with_update(cluster):
     assert cluster.sql("SELECT id FROM pay WHERE amount = 'p' ORDER BY 1") == [(10,), (11,)]
     cluster.sql("GRANT UPDATE ON pay TO ana")
     assert stream(cluster.workers[0], "p", 4, new(1)) == (1, None)
+    assert cluster.value(UNCHANGED) == "p"
+
+
+def test_a_grant_of_update_reaches_an_open_stream(cluster):
+    def grant():
+        cluster.sql("GRANT UPDATE ON pay TO ana")
+
+    assert stream(cluster.workers[0], "p", 1, [(2, False)], [(1, False)], between=grant) == (2, None)
     assert cluster.value(UNCHANGED) == "p"

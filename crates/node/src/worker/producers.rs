@@ -10,7 +10,7 @@
 //! while an earlier one ran is refused: it may have been overtaken there.
 //!
 //! A delay on the way to the cluster can't be seen there. So a producer can hold a fencing [`Token`], which is committed before it
-//! is given out. A stream with an earlier one than the latest is refused, and fences nothing.
+//! is given out. A stream with another than its table's latest is refused, and fences nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -45,6 +45,8 @@ const MAX_RESEND_WAIT: Duration = Duration::from_millis(250);
 const MAX_OVERLAP: Duration = Duration::from_millis(400);
 /// How often the log is read by one who waits for a commit, as a worker that is cut off hears of none.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A fencing token is an epoch, followed by a counter of so many bits.
+const TOKEN_COUNTER_BITS: u32 = 12;
 
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
@@ -200,7 +202,10 @@ impl Shared {
             let position = positions.entry(key.clone()).or_insert(first);
             if !is_outdated(token, position.token) && stream >= position.newest_stream {
                 position.newest_stream = stream;
-                position.token += u64::from(token == Token::Wanted);
+                if token == Token::Wanted {
+                    // No other table, and no other history of this one, is likely to give out the same.
+                    position.token = (position.token + 1).max(snapshot.commit.epoch.0 << TOKEN_COUNTER_BITS);
+                }
             }
             position.clone()
         };
@@ -258,7 +263,7 @@ impl Shared {
 }
 
 fn is_outdated(token: Token, latest: u64) -> bool {
-    matches!(token, Token::Held(held) if held < latest)
+    matches!(token, Token::Held(held) if latest > 0 && held != latest)
 }
 
 fn taken_over(producer: &str) -> Error {
@@ -315,15 +320,20 @@ impl Producer for AtHome {
 impl AtHome {
     async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         let StreamBatch { mut put, digest } = batch;
-        let binding = std::mem::take(&mut put.binding);
-        let table = self.check(&binding)?.as_ref().and_then(|catalog| catalog.get(put.table).cloned());
+        let mut binding = std::mem::take(&mut put.binding);
+        let catalog = self.check(&binding)?.clone().expect("an open stream has set it");
+        // Its client may have been granted `UPDATE` since it opened the stream.
+        let client = binding.client().filter(|_| binding.only_adds());
+        let to_insert = client.map(|it| Binding::to_insert(it, &catalog, put.table)).transpose()?.unwrap_or_default();
+        let table_if_only_adding = catalog.get(put.table).filter(|_| to_insert.only_adds());
+        binding.merge(to_insert);
         // Only this stream can move it, until it is fenced.
         let next = self.own_offset(&mut self.assignment.producers.positions.lock())?.last + 1;
         if offset == next {
             if self.assignment.terms.suspects_damage {
                 self.snapshots.try_put(&put).await?;
             }
-            if let Some(table) = table.filter(|_| binding.only_adds()) {
+            if let Some(table) = table_if_only_adding {
                 put.demand_free_keys(table.key())?;
                 // In a task of its own, so that the position learns the outcome even if the stream ends meanwhile.
                 return tokio::spawn(self.clone().admit_if_new(put, binding, digest))
