@@ -93,3 +93,27 @@ def test_a_folder_in_a_bucket_is_loaded_though_its_name_has_a_dot(stack, launch)
     assert bucket._put("bucket/lake/orders.parquet/cut.parquet", b"")
     with refused("22P04", "cut.parquet"):
         rows_from(cluster, "s3://bucket/lake/orders.parquet/")
+
+
+@pytest.mark.parametrize("zone, hour", [(None, 12), ("UTC", 6)])
+@pytest.mark.parametrize("is_int96", [False, True])
+def test_only_an_instant_is_converted_to_the_sessions_zone(cluster, tmp_path, is_int96, zone, hour):
+    values = pa.array([datetime(2026, 1, 1, 12)], pa.timestamp("us", zone))
+    (tmp_path / "a.parquet").write_bytes(parquet(values, use_deprecated_int96_timestamps=is_int96))
+    cluster.sql(
+        "SET TimeZone = 'America/Chicago'", "CREATE TABLE t (x timestamp)", f"COPY t FROM '{tmp_path}/a.parquet'"
+    )
+    assert cluster.value("SELECT x FROM t").hour == hour
+
+
+@pytest.mark.parametrize("name", ["order date", "année"])
+def test_a_folder_may_escape_the_name_of_its_column(cluster, tmp_path, name):
+    pq.write_to_dataset(pa.table({"id": [1], name: [2026]}), tmp_path / "d", partition_cols=[name])
+    cluster.sql(f'CREATE TABLE t (id int, "{name}" int)', f"COPY t FROM '{tmp_path}/d/' (FORMAT parquet)")
+    assert cluster.sql("SELECT * FROM t") == [(1, 2026)]
+
+
+def test_the_end_of_a_day_survives_an_export(cluster, tmp_path):
+    cluster.sql("CREATE TABLE t (x time); INSERT INTO t VALUES ('24:00')")
+    cluster.sql(f"COPY t TO '{tmp_path}/a.parquet'", f"COPY t FROM '{tmp_path}/a.parquet'")
+    assert cluster.sql("SELECT x::text FROM t") == [("24:00:00",)] * 2

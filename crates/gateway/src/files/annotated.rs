@@ -1,10 +1,10 @@
-//! Parquet's UUIDs and Arrow's durations on their way into text. The library gives them as bare bytes and ticks.
+//! What a Parquet file says of a column beyond the type that it is read as. UUIDs and durations come as bare bytes and ticks.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
-use parquet::arrow::parquet_to_arrow_schema;
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::file::metadata::FileMetaData;
 use seamline_sql::Type;
@@ -13,6 +13,17 @@ use seamline_sql::Type;
 pub type Decode = fn(&ArrayRef) -> ArrayRef;
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+/// The type that the values in a file's column with this `index` had in Arrow, if its writer has recorded that.
+pub fn written_type(file: &FileMetaData, index: usize) -> Option<DataType> {
+    let notes = file.key_value_metadata().filter(|all| all.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY))?;
+    let schema = parquet_to_arrow_schema(file.schema_descr(), Some(notes)).ok()?;
+    let mut given = schema.field(index).data_type();
+    while let DataType::List(element) | DataType::LargeList(element) = given {
+        given = element.data_type();
+    }
+    Some(given.clone())
+}
 
 /// What prints the values in a file's column with this `index`, if they are of such a type.
 pub fn printer(file: &FileMetaData, index: usize) -> Option<Decode> {
@@ -23,12 +34,7 @@ pub fn printer(file: &FileMetaData, index: usize) -> Option<Decode> {
     } else if leaf.physical_type() != PhysicalType::INT64 {
         return None;
     }
-    let written = parquet_to_arrow_schema(schema, file.key_value_metadata()).ok()?;
-    let mut given = written.field(index).data_type();
-    while let DataType::List(element) | DataType::LargeList(element) = given {
-        given = element.data_type();
-    }
-    match given {
+    match written_type(file, index)? {
         DataType::Duration(TimeUnit::Second) => Some(durations::<NANOS_PER_SECOND>),
         DataType::Duration(TimeUnit::Millisecond) => Some(durations::<1_000_000>),
         DataType::Duration(TimeUnit::Microsecond) => Some(durations::<1000>),

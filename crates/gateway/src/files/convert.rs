@@ -30,9 +30,10 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
                 .join(ty);
         }
         Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
-        Time32(_) | Time64(_) if ty == Type::Time => (ty, cast(values, &Utf8)?),
+        Time32(_) | Time64(TimeUnit::Microsecond) if ty == Type::Time || is_text => (Type::Time, values.clone()),
+        Time64(_) if ty == Type::Time => (ty, cast(values, &Utf8)?),
         // Old writers don't mark their strings as such.
-        Boolean | Utf8View | BinaryView | Time32(_) | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
+        Boolean | Utf8View | BinaryView | Time64(_) if is_text => (ty, cast(values, &Utf8)?),
         BinaryView | FixedSizeBinary(_) if ty == Type::Bytea => (ty, cast(values, &Binary)?),
         FixedSizeBinary(16) if ty == Type::Uuid => (ty, values.clone()),
         Boolean if ty == Type::Boolean => (ty, values.clone()),

@@ -10,6 +10,8 @@ use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
+use super::annotated::Decode;
+
 const BYTES: i32 = 12;
 const JULIAN_DAY_OF_1970: i128 = 2_440_588;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
@@ -24,14 +26,8 @@ pub fn columns(schema: &SchemaDescriptor) -> Vec<usize> {
 pub fn as_bytes(footer: ParquetMetaData) -> ParquetMetaData {
     let file = footer.file_metadata();
     let schema = Arc::new(SchemaDescriptor::new(retyped(&file.schema_descr().root_schema_ptr())));
-    let file = FileMetaData::new(
-        file.version(),
-        file.num_rows(),
-        file.created_by().map(Into::into),
-        file.key_value_metadata().cloned(),
-        schema,
-        None,
-    );
+    let file =
+        FileMetaData::new(file.version(), file.num_rows(), file.created_by().map(Into::into), None, schema, None);
     ParquetMetaData::new(file, footer.into_builder().take_row_groups())
 }
 
@@ -47,12 +43,17 @@ fn retyped(field: &TypePtr) -> TypePtr {
     Arc::new(field)
 }
 
-/// The timestamps in a column of those bytes, rounded to microseconds.
-pub fn timestamps(values: &ArrayRef) -> ArrayRef {
+/// What decodes a column of those bytes. They are instants, as Spark writes them, unless Arrow has `written` them without a zone.
+pub fn decoder(written: Option<DataType>) -> Decode {
+    if let Some(DataType::Timestamp(_, None)) = written { timestamps::<false> } else { timestamps::<true> }
+}
+
+/// The timestamps, rounded to microseconds.
+fn timestamps<const HAS_ZONE: bool>(values: &ArrayRef) -> ArrayRef {
     match values.data_type() {
         DataType::FixedSizeBinary(BYTES) => {
             let micros = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(microseconds));
-            Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
+            Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone_opt(HAS_ZONE.then_some("UTC")))
         }
         _ => values.clone(),
     }

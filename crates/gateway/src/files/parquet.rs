@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, new_empty_array};
 use arrow::compute::take;
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, Schema};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
-use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
 use percent_encoding::percent_decode_str;
 use seamline_core::{Error, Result, SqlState, memory};
 use seamline_sql::{Claim, Target, Type, Zone};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::annotated::{Decode, printer};
+use super::annotated::{Decode, printer, written_type};
 use super::convert::convert;
 use super::external::OpenFile;
 use super::int96;
@@ -70,11 +70,11 @@ struct Group {
 
 impl ParquetReader {
     pub fn new(file: OpenFile, bytes: Range<u64>, target: Target, zone: Zone) -> Result<Self> {
-        let (metadata, int96) = metadata(&file)?;
+        let (metadata, original) = metadata(&file)?;
         let mut sources = Vec::new();
         for (&column, ty) in target.columns.iter().zip(target.types()) {
             let name = &target.relation.columns[column].name;
-            let source = source(&metadata, &int96, &file.file.url, name, ty, zone);
+            let source = source(metadata.schema(), &original, &file.file.url, name, ty, zone);
             sources.push((source.map_err(|error| at(format!("column {name}"), error))?, ty));
         }
         let is_read =
@@ -179,8 +179,8 @@ fn alone(values: &ArrayRef, row: usize) -> Result<ArrayRef> {
     Ok(take(values, &UInt32Array::from(vec![row as u32]), None)?)
 }
 
-/// What the footer says, and which columns have [`int96`] timestamps.
-fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, Vec<usize>)> {
+/// What the footer says, with [`int96`] timestamps as bytes; and its description of the file as it is.
+fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
     let end = file.file.bytes.saturating_sub(TAIL_BYTES);
     let length = match file.read(end..file.file.bytes)?[..] {
         [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
@@ -203,20 +203,12 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, Vec<usize>)> {
         .with_skip_arrow_metadata(true)
         .with_arrow_string_type(Some(ArrowStringType::Utf8View))
         .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
-    let int96 = int96::columns(footer.file_metadata().schema_descr());
-    Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, int96))
+    let original = footer.file_metadata().clone();
+    Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, original))
 }
 
 /// Where the file at `url` has a column. A name in another case counts if it is the only such.
-fn source(
-    metadata: &ArrowReaderMetadata,
-    int96: &[usize],
-    url: &str,
-    name: &str,
-    ty: Type,
-    zone: Zone,
-) -> Result<Source> {
-    let schema = metadata.schema();
+fn source(schema: &Schema, file: &FileMetaData, url: &str, name: &str, ty: Type, zone: Zone) -> Result<Source> {
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
     };
@@ -225,10 +217,10 @@ fn source(
         // A wrong type shows without any rows.
         (&[index], _) | ([], &[index]) => {
             let decode = match ty.element().unwrap_or(ty) {
-                _ if int96.contains(&index) => Some(int96::timestamps as Decode),
-                Type::Text | Type::Varchar(_) | Type::Character(_) => {
-                    printer(metadata.metadata().file_metadata(), index)
+                _ if int96::columns(file.schema_descr()).contains(&index) => {
+                    Some(int96::decoder(written_type(file, index)))
                 }
+                Type::Text | Type::Varchar(_) | Type::Character(_) => printer(file, index),
                 _ => None,
             };
             convert(&decoded(decode, &new_empty_array(schema.field(index).data_type())), ty, zone)?;
@@ -236,10 +228,12 @@ fn source(
         }
         ([], []) => {
             let mut folders = url.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-            let (_, value) = folders.find(|(column, _)| is_alike(column)).ok_or_else(|| {
-                SqlState::UNDEFINED_COLUMN
-                    .error("the file has no such column; to leave it out, list the others after the table's name")
-            })?;
+            let (_, value) = folders
+                .find(|(column, _)| is_alike(column) || is_alike(&percent_decode_str(column).decode_utf8_lossy()))
+                .ok_or_else(|| {
+                    SqlState::UNDEFINED_COLUMN
+                        .error("the file has no such column; to leave it out, list the others after the table's name")
+                })?;
             let value = percent_decode_str(value).decode_utf8().map_err(malformed)?;
             ty.parse_in(zone, [Some(&*value).filter(|it| *it != NULL_PARTITION)])
                 .map(Source::Partition)

@@ -17,7 +17,7 @@ const READ_BYTES: usize = 2 << 20;
 const BATCH_BYTES: usize = 256 << 10;
 
 pub fn is_compressed(file: &File) -> bool {
-    file.url.ends_with(".gz")
+    file.url.to_ascii_lowercase().ends_with(".gz")
 }
 
 pub struct TextReader {

@@ -48,7 +48,9 @@ impl Session {
             } else if load.binding.only_adds() {
                 return Err(may_not_replace());
             }
-            let repeats = std::mem::take(&mut load.rows) - keys;
+            let repeats = load.rows - keys;
+            // A random default may give the rows other keys this time.
+            load = self.begin_load(&plan.target).await?;
             self.notice(format!(
                 "{repeats} of the rows repeat a key, so one worker reads the files again in their order, and the last row of each key stays"
             ));
