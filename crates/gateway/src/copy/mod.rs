@@ -190,8 +190,7 @@ impl Loader {
 
     fn check_header(&self, fields: &Fields) -> Result<(), Error> {
         // A small file that is no text at all may be one line.
-        let given = Vec::from_iter((0..fields.len()).map(|index| fields.get(index)));
-        value::read(seamline_sql::Type::Text, Format::Text, self.zone, &given).map_err(|(_, error)| error)?;
+        (0..fields.len()).filter_map(|index| fields.get(index)).try_for_each(|name| value::text(name).map(drop))?;
         let names = Vec::from_iter((0..self.copy.target.columns.len()).map(|column| self.column_name(column)));
         let is_same =
             (0..fields.len()).map(|index| fields.get(index)).eq(names.iter().map(|name| Some(name.as_bytes())));
