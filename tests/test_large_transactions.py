@@ -320,6 +320,13 @@ def test_a_slow_string_updates_and_reads_a_row_that_a_stream_keeps_changing(clus
             cluster.sql("UPDATE t SET n = -n RETURNING n; SELECT pg_sleep(1.6)")
 
 
+@known_issue("a string is refused if it must hold more rows than fit, as for a random deletion")
+def test_a_string_deletes_more_rows_than_it_can_hold_at_random(large):
+    with shows_bug("54000"):
+        large.sql("DELETE FROM t WHERE random() < 0.99; SELECT 1")
+    assert large.value("SELECT count(*) FROM t") < 30000
+
+
 def test_a_string_deletes_more_rows_than_it_can_hold_in_many_statements(large):
     large.sql("".join(f"DELETE FROM t WHERE id <= {last};" for last in [*range(1, 70), 300000]))
     assert large.value("SELECT count(*) FROM t WHERE id <= 300000") == 0
