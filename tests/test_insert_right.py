@@ -71,14 +71,45 @@ def test_a_copy_from_files_goes_by_the_same_rule(cluster, tmp_path):
         ana.execute(f"COPY t FROM '{tmp_path}/rows.csv' (FORMAT csv)")
 
 
-def stream(worker, producer, first, *batches):
-    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error."""
+@pytest.mark.parametrize("then", ["DELETE FROM pay", "TRUNCATE pay"])
+def test_no_later_statement_hides_that_a_key_was_taken(cluster, then):
+    cluster.sql("GRANT DELETE, TRUNCATE ON pay TO ana")
+    with refused("23505"):
+        team.log_in(cluster, "ana").execute(f"BEGIN; INSERT INTO pay VALUES (1, 'new'); {then}; COMMIT")
+    assert cluster.value(UNCHANGED) == "confidential"
+
+
+def test_a_key_must_stay_free_although_its_row_is_deleted_again(cluster):
+    cluster.sql("GRANT DELETE ON pay TO ana")
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN; INSERT INTO pay VALUES (2, 'new'); DELETE FROM pay")
+    cluster.sql("INSERT INTO pay VALUES (2, 'first')")
+    with refused("23505"):
+        ana.execute("COMMIT")
+    assert cluster.value("SELECT count(*) FROM pay") == 2
+
+
+@pytest.mark.parametrize("rows", [200, 5000])
+def test_an_insert_of_any_size_may_not_repeat_a_key(launch, monkeypatch, rows):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster = team.set_up(launch(workers=1, memory="128MiB"), team.TABLES, "GRANT INSERT ON pay TO ana")
+    insert = f"INSERT INTO pay SELECT 10 + n % {rows - 10}, repeat('x', 4000) FROM generate_series(1, {rows}) n"
+    with refused("23505"):
+        team.log_in(cluster, "ana").execute(insert)
+
+
+def stream(worker, producer, first, *batches, between=None):
+    """Sends batches of `(id, deletes)` as Ana, from the offset `first` on. Returns how many passed, and any error.
+    It calls `between` once each batch but the last has been acknowledged."""
     options = flight.FlightCallOptions(headers=[(b"authorization", basic("ana", team.PASSWORD).encode())], timeout=60)
     acknowledged = 0
     with flight.connect(worker.flight) as client:
         writer, reader = client.do_put(flight.FlightDescriptor.for_path("pay", producer), SCHEMA, options)
         try:
             for offset, rows in enumerate(batches, start=first):
+                if offset > first and between:
+                    acknowledged += reader.read() is not None
+                    between()
                 keys, deletes = zip(*rows, strict=True)
                 batch = pa.record_batch([keys, [producer] * len(keys), deletes], SCHEMA)
                 writer.write_with_metadata(batch, b'{"offset": %d}' % offset)
@@ -112,4 +143,12 @@ def test_a_stream_replaces_a_row_only_with_update(cluster):
     assert cluster.sql("SELECT id FROM pay WHERE amount = 'p' ORDER BY 1") == [(10,), (11,)]
     cluster.sql("GRANT UPDATE ON pay TO ana")
     assert stream(cluster.workers[0], "p", 4, new(1)) == (1, None)
+    assert cluster.value(UNCHANGED) == "p"
+
+
+def test_a_grant_of_update_reaches_an_open_stream(cluster):
+    def grant():
+        cluster.sql("GRANT UPDATE ON pay TO ana")
+
+    assert stream(cluster.workers[0], "p", 1, [(2, False)], [(1, False)], between=grant) == (2, None)
     assert cluster.value(UNCHANGED) == "p"

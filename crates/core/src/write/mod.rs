@@ -11,15 +11,15 @@ mod transaction;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, RwLock};
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use serde::{Deserialize, Serialize};
 
 pub use self::digest::Digest;
 pub use self::row_map::{RowKey, RowMap};
-pub use self::transaction::{BulkWrite, Layer, Operation, Step, Transaction, concurrent_update, passing};
+pub use self::transaction::{BulkWrite, Layer, Operation, Seen, Step, Transaction, concurrent_update, passing};
 use crate::binding::Binding;
 use crate::catalog::Relation;
 use crate::expr::{Expr, Selection};
@@ -27,6 +27,9 @@ use crate::{Epoch, Error, RelationId, Result, SqlState};
 
 /// The type of the key that each row gets in a table without a primary key. It is stored after the table's columns.
 pub const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
+
+/// How many new rows are computed before their size is checked, as each may be far larger than the old.
+pub const NEW_ROWS_AT_ONCE: usize = 4096;
 
 /// A SQL transaction's place among those that compete for rows: the epoch that it first read, and its session's process id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,8 +54,8 @@ impl Write {
         match self {
             Self::Put(put) | Self::Replay(Replay { put, .. }) => vec![put.table],
             Self::Dml(dml) => vec![dml.table],
-            Self::Transaction(Transaction { predicates, bulk, steps, puts, .. }) => {
-                let others = predicates.iter().map(|dml| dml.table).chain(puts.iter().map(|put| put.table));
+            Self::Transaction(Transaction { bulk, steps, puts, .. }) => {
+                let others = puts.iter().map(|put| put.table);
                 steps.keys().copied().chain(others).chain(bulk.iter().map(BulkWrite::table)).collect()
             }
         }
@@ -142,6 +145,22 @@ impl Put {
             }
         }
         Ok(())
+    }
+
+    /// An insertion's rows whose keys must be free, and then the others.
+    pub fn generated_apart(self) -> Result<Vec<Self>> {
+        if !self.generated.contains(&true) {
+            return Ok(vec![Self { generated: Vec::new(), ..self }]);
+        } else if !self.generated.contains(&false) {
+            return Ok(vec![self]);
+        }
+        let part = |is_generated: bool| {
+            let is_in_part = BooleanArray::from_iter(self.generated.iter().map(|&it| it == is_generated));
+            let rows = filter_record_batch(&self.rows, &is_in_part)?;
+            let generated = vec![true; if is_generated { rows.num_rows() } else { 0 }];
+            Ok(Self { generated, binding: self.binding.clone(), ..Self::new(self.table, rows) })
+        };
+        [true, false].into_iter().map(part).collect()
     }
 
     /// One or more insertions into the same columns of one table, as one.

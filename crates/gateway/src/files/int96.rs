@@ -4,11 +4,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Field};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::DataType;
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+
+use super::annotated::Decode;
 
 const BYTES: i32 = 12;
 const JULIAN_DAY_OF_1970: i128 = 2_440_588;
@@ -41,18 +43,17 @@ fn retyped(field: &TypePtr) -> TypePtr {
     Arc::new(field)
 }
 
-/// The timestamps in a column of those bytes, or of lists of them, rounded to microseconds.
-pub fn timestamps(values: &ArrayRef) -> ArrayRef {
+/// What decodes a column of those bytes. They are instants, as Spark writes them, unless Arrow has `written` them without a zone.
+pub fn decoder(written: Option<DataType>) -> Decode {
+    if let Some(DataType::Timestamp(_, None)) = written { timestamps::<false> } else { timestamps::<true> }
+}
+
+/// The timestamps, rounded to microseconds.
+fn timestamps<const HAS_ZONE: bool>(values: &ArrayRef) -> ArrayRef {
     match values.data_type() {
         DataType::FixedSizeBinary(BYTES) => {
             let micros = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(microseconds));
-            Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone("UTC"))
-        }
-        DataType::List(_) => {
-            let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
-            let elements = timestamps(&elements);
-            let field = Field::new_list_field(elements.data_type().clone(), true);
-            Arc::new(ListArray::new(field.into(), offsets, elements, nulls))
+            Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone_opt(HAS_ZONE.then_some("UTC")))
         }
         _ => values.clone(),
     }

@@ -131,10 +131,11 @@ impl Session {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
+        let checks = interrupt.guard(self.checks_of_reads(&mut held, &committed)).await?;
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
-            _ if held.commands == 0 => self.release_writes(&mut held, committed, interrupt).await,
-            _ => self.release_with_commands(&mut held, committed, interrupt).await,
+            _ if held.commands == 0 => self.release_writes(&mut held, checks, committed, interrupt).await,
+            _ => self.release_with_commands(&mut held, checks, committed, interrupt).await,
         };
         let has_applied = std::mem::replace(&mut self.transaction().applied, applied) > applied;
         match outcome {
@@ -147,20 +148,42 @@ impl Session {
         }
         let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
         let sources =
-            held.sources.iter().filter_map(|&id| Some((name(id)?, id.provisional_place().is_some()))).collect();
+            held.copied_tables().filter_map(|id| Some((name(id)?, id.provisional_place().is_some()))).collect();
         let indexes = take(&mut held.indexes);
         drop(held);
         self.await_sources(sources, interrupt).await?;
         self.await_indexes(indexes, interrupt).await
     }
 
-    async fn release_writes(&mut self, held: &mut Held, committed: Arc<Catalog>, interrupt: &Interrupt) -> Result<()> {
-        let mut binding = Binding::default();
-        held.changes.drain(..).for_each(|(_, change)| binding.merge(change.into_command().binding()));
-        binding.check(&committed)?;
+    /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
+    /// others could have seen, might as well have run then.
+    async fn checks_of_reads(&self, held: &mut Held, committed: &Arc<Catalog>) -> Result<Transaction> {
+        let Some(reads) = held.reads.take() else { return Ok(Transaction::default()) };
+        let catalog = held.catalog(committed).await?;
+        let is_untouched = |(id, it): (_, &Arc<Relation>)| {
+            it.is_staging
+                || catalog.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it) && !held.has_changed(id)
+        };
+        if reads.is_of_one_epoch() && committed.iter().all(is_untouched) {
+            return Ok(Transaction::default());
+        }
+        let (reads, binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
+        let has_view = reads.iter().any(|it| committed.get(it.read.relation).is_some_and(|it| it.view().is_some()));
+        let command = has_view.then(|| Box::new(self.with_rights(Command::Together(Vec::new()))));
+        Ok(Transaction { binding, reads, command, ..Transaction::default() })
+    }
+
+    async fn release_writes(
+        &mut self,
+        held: &mut Held,
+        mut rest: Transaction,
+        committed: Arc<Catalog>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        held.changes.drain(..).for_each(|(_, change)| rest.binding.merge(change.into_command().binding()));
+        rest.binding.check(&committed)?;
         let tables =
             take(&mut held.write_sets).into_iter().map(|((table, _), writes)| (table, Vec::new(), writes)).collect();
-        let rest = Transaction { binding, predicates: take(&mut held.predicates), ..Transaction::default() };
         self.apply_write_sets(tables, rest, held, committed, interrupt).await
     }
 
@@ -193,6 +216,7 @@ impl Session {
     async fn release_with_commands(
         &mut self,
         held: &mut Held,
+        Transaction { mut binding, reads, .. }: Transaction,
         committed: Arc<Catalog>,
         interrupt: &Interrupt,
     ) -> Result<()> {
@@ -202,7 +226,7 @@ impl Session {
 
         // The loads, each with the number of changes that precede it.
         let mut loads = Vec::new();
-        let (mut loaded, mut staged, mut voted, mut binding) = (Vec::new(), Vec::new(), Vec::new(), Binding::default());
+        let (mut loaded, mut staged, mut voted) = (Vec::new(), Vec::new(), Vec::new());
         for (key @ (table, _), writes) in take(&mut held.write_sets) {
             let draft = held.draft.as_ref().expect("it has commands");
             let (route, is_kept) = (held.route(draft, key, &writes), held.is_kept(draft, key));
@@ -227,7 +251,7 @@ impl Session {
                 }
             }
         }
-        let (mut notices, needs_vote) = (Vec::new(), !voted.is_empty() || !held.predicates.is_empty());
+        let (mut notices, needs_vote) = (Vec::new(), !voted.is_empty() || !reads.is_empty());
         if needs_vote {
             let (all, mut draft) = (self.with_rights(Command::Together(commands.clone())), committed.draft());
             notices = interrupt.guard(compute(move || try_out(&mut draft, all))).await?.1.notices;
@@ -252,7 +276,7 @@ impl Session {
             binding.merge(Binding::to_free_keys());
         }
         let command = Some(Box::new(self.with_rights(Command::Together(commands))));
-        let rest = Transaction { binding, predicates: take(&mut held.predicates), command, ..Transaction::default() };
+        let rest = Transaction { binding, reads, command, ..Transaction::default() };
         self.apply_write_sets(voted, rest, held, committed, interrupt).await?;
         notices.into_iter().for_each(|notice| self.notice(notice));
         Ok(())
@@ -320,37 +344,43 @@ async fn one_write(
                 writes.upgrade(catalog.get(table).expect("its binding names it"));
             }
             check_planned_for(&writes, writes.relation())?;
-            let mut layers = layers.into_iter().map(BulkWrite::Layer).enumerate().peekable();
-            for bulk in writes.bulk() {
-                while let Some((_, layer)) = layers.next_if(|(index, _)| *index < bulk.layers) {
-                    rest.bulk.push(layer);
-                }
+            if writes.layers_in_use() > 0 {
                 rest.binding.add(Premise::columns(table, writes.relation()));
-                rest.bulk.push(BulkWrite::Dml(Box::new(Dml {
-                    table,
-                    binding: Binding::default(),
-                    digest: (bulk.is_update() && bulk.number <= writes.statements_before_query).then_some(bulk.digest),
-                    ..bulk.dml.clone()
-                })));
             }
-            rest.bulk.extend(layers.map(|(_, layer)| layer));
+            rest.bulk.extend(in_order(table, layers, &writes)?);
             parts.push((table, writes.finish(table)?));
         }
-        rest.predicates.iter().for_each(|dml| rest.binding.merge(dml.binding.clone()));
         Ok(combined(parts, rest))
     })
     .await
 }
 
+/// The `layers`, withdrawals and bulk statements of some `writes` to a `table`, in the order of the statements that they stand for.
+fn in_order(table: RelationId, layers: Vec<Layer>, writes: &WriteSet) -> Result<Vec<BulkWrite>> {
+    // Each with the numbers of the layers and of the bulk statements that precede it.
+    let mut all = Vec::new();
+    for it in writes.withdrawals() {
+        all.push(((it.layers, it.statements), BulkWrite::Withdrawal(table, it.steps(writes.relation())?)));
+    }
+    for (index, bulk) in writes.bulk().enumerate() {
+        let digest = (bulk.is_update() && bulk.number <= writes.statements_before_query).then_some(bulk.digest);
+        let dml = Dml { table, binding: Binding::default(), digest, ..bulk.dml.clone() };
+        all.push(((bulk.layers, index), BulkWrite::Dml(dml.into())));
+    }
+    all.extend(layers.into_iter().enumerate().map(|(index, it)| ((index, usize::MAX), BulkWrite::Layer(it))));
+    all.sort_by_key(|(place, _)| *place);
+    Ok(all.into_iter().map(|(_, write)| write).collect())
+}
+
 /// Adds each table's steps and puts to `all`. One put alone stays a put, which costs an epoch the least.
 fn combined(parts: Vec<(RelationId, Finished)>, mut all: Transaction) -> Write {
-    for (table, (steps, puts)) in parts {
+    for (table, (steps, put)) in parts {
         all.steps.extend((!steps.is_empty()).then_some((table, steps)));
-        all.puts.extend(puts);
+        all.puts.extend(put);
     }
     let is_one_put = all.command.is_none()
         && all.bulk.is_empty()
-        && all.predicates.is_empty()
+        && all.reads.is_empty()
         && all.steps.is_empty()
         && all.puts.len() == 1;
     if is_one_put { Write::Put(all.puts.remove(0)).bound(all.binding) } else { Write::Transaction(all) }

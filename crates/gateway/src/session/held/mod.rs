@@ -6,14 +6,17 @@
 
 mod batch;
 mod bulk;
+mod columns;
 mod commit;
 mod dml;
 mod draft;
 mod overlay;
+mod read_set;
 mod spill;
 mod statement;
 mod table;
 mod views;
+mod withdrawal;
 mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,17 +26,18 @@ use seamline_control::{catalog_size, try_out};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::write::Dml;
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Serials};
 
 pub use self::batch::Batch;
 use self::bulk::too_large;
+use self::columns::stored_types;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
 use self::overlay::Overlay;
+use self::read_set::ReadSet;
 use self::spill::Spill;
-use self::table::{Table, stored_types};
+use self::table::Table;
 use self::write_set::WriteSet;
 use super::load::Staging;
 use crate::guard::compute;
@@ -50,12 +54,14 @@ pub struct Held {
     write_sets: BTreeMap<(RelationId, usize), WriteSet>,
     /// By the same keys, the tables that have the rows that it has had to [`spill`].
     spills: BTreeMap<(RelationId, usize), Vec<Spill>>,
-    /// See [`seamline_core::write::Transaction::predicates`].
-    predicates: Vec<Dml>,
+    /// What it has read, if it is [isolated](super::isolation). Nothing here tests for that in any other way.
+    pub reads: Option<ReadSet>,
     /// The tables that have the rows of its `CREATE TABLE AS`.
     pub staging: Vec<Staging>,
     /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
     pub sources: BTreeSet<RelationId>,
+    /// The followed tables that it is to copy again, each with the index of that change. See [`Self::take_recopies`].
+    recopies: Vec<(RelationId, usize)>,
     /// The names of the indexes that a string has created. They are built after the commit, which waits for them.
     indexes: Vec<String>,
     /// Its turn at the memory for large writes. Its statements use this one, as a second claim could wait for the first.
@@ -77,6 +83,10 @@ pub fn refusal(what: &str) -> Error {
         .error(format!("a transaction cannot {what}. Commit first, use autocommit, or SET atomic_blocks = off"))
 }
 
+fn needs_recopies() -> Error {
+    SqlState::POSTPONED.error("use a table that it has refreshed")
+}
+
 impl Held {
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
@@ -86,9 +96,20 @@ impl Held {
         self.commands > 0
     }
 
-    /// Whether it has written to a table that others can see.
-    pub fn has_written_shared_table(&self) -> bool {
-        self.write_sets.keys().any(|(table, _)| table.provisional_place().is_none())
+    /// Whether it has no reads either.
+    pub fn is_blank(&self) -> bool {
+        self.is_empty() && self.reads.is_none()
+    }
+
+    /// Whether it has written to any table.
+    pub fn has_rows(&self) -> bool {
+        !self.write_sets.is_empty() || !self.staging.is_empty()
+    }
+
+    /// The same `commit`, whose reads are noted in its read set if it has one.
+    fn noting_reads(&self, commit: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
+        let reads @ Some(_) = self.reads.clone() else { return commit };
+        Arc::new(Overlay { catalog: commit.catalog().clone(), commit, tables: BTreeMap::new(), reads })
     }
 
     /// The sinks that it has dropped, which keep their receiving tables until the commit.
@@ -102,6 +123,24 @@ impl Held {
         let is_altered = self.draft.as_ref().is_some_and(|it| it.base.get(table) != it.catalog.get(table));
         // Tables may share a slot.
         !self.sources.is_empty() || is_altered || self.has_changed(table) || self.has_changed_rejects(catalog, table)
+    }
+
+    /// Notes that its last change has a followed `table` copied again.
+    pub fn note_recopy(&mut self, table: RelationId) {
+        self.recopies.push((table, self.changes.len() - 1));
+    }
+
+    /// Gives up those changes, if a statement has failed with `error` because it can't wait for them until the commit.
+    pub fn take_recopies(&mut self, error: &Error) -> Vec<(RelationId, Command)> {
+        if *error != needs_recopies() {
+            return Vec::new();
+        }
+        self.draft = None;
+        let take = |(table, index): (_, usize)| {
+            let nothing = Change::Command(Command::Together(Vec::new()));
+            (table, std::mem::replace(&mut self.changes[index].1, nothing).into_command())
+        };
+        self.recopies.drain(..).map(take).collect()
     }
 
     /// Whether its changes come to the same if the table of this `creation` is committed before them.
@@ -157,8 +196,7 @@ impl Held {
         let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
         // Only the search for free serial numbers reads it, and that knows the transaction's keys.
         if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
-            let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
-            tables.insert(id, nothing.table(self.layers(id)).await?);
+            tables.insert(id, Table { bulk: Vec::new(), ..self.without_log(&catalog, id).await? });
         }
         for &id in read {
             self.statements_before_read = self.statements;
@@ -169,7 +207,7 @@ impl Held {
                 tables.insert(id, self.table(&catalog, id).await?);
             }
         }
-        Ok(Overlay { commit, catalog, tables })
+        Ok(Overlay { commit, catalog, tables, reads: None })
     }
 
     /// A table of the latest [`Self::catalog`], as the transaction sees it.
@@ -192,6 +230,15 @@ impl Held {
                 writes.table(layers).await
             }
         }
+    }
+
+    /// The same without the rows that it has in memory, which then need no index.
+    async fn without_log(&mut self, catalog: &Catalog, id: RelationId) -> Result<Table> {
+        let writes = self.write_sets.get(&(id, self.origin(id).since));
+        let bulk = writes.into_iter().flat_map(WriteSet::bulk).cloned().collect();
+        let withdrawals = writes.into_iter().flat_map(WriteSet::withdrawals).cloned().collect();
+        let mut nothing = WriteSet::new(catalog.get(id).expect("bound there").clone());
+        Ok(Table { bulk, withdrawals, ..nothing.table(self.layers(id)).await? })
     }
 
     /// The write set for a statement with this `binding`, after so many `savepoints`.
@@ -240,7 +287,8 @@ impl Held {
     /// statement has truncated or dropped their table.
     fn rests_on_committed_rows(&self, key @ (_, since): (RelationId, usize), writes: &WriteSet) -> bool {
         let mut spills = self.spills.get(&key).into_iter().flatten();
-        since == 0 && (writes.has_read() || writes.bulk().next().is_some() || spills.any(|it| it.replaced.is_some()))
+        let is_checked = |spill: &Spill| spill.replaced.is_some() || spill.has_generated_keys;
+        since == 0 && (writes.has_read() || writes.bulk().next().is_some() || spills.any(is_checked))
     }
 
     /// What it has spilled of a table's present rows.
