@@ -48,6 +48,8 @@ STATE = """SELECT concat(relname, relnamespace, relowner, relacl, relnatts) FROM
 BESIDE_THE_POINT = [
     f"{it} s.{on}" for it in ("SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE") for on in ("t", "u", "base")
 ]
+#: For the statements that have these words, a right that comes close.
+NOT_ENOUGH = {"RESTART": "TRUNCATE s.counted", "TABLE s.k": "OWN s.k"}
 
 
 def grant(right, to):
@@ -88,6 +90,7 @@ def check(cluster, rights, statement, dice):
     """What is amiss with one statement."""
     # With any privilege, a GRANT is only warned of what it can't give.
     others = [it for it in BESIDE_THE_POINT if it not in rights and dice.random() < 0.5 and "GRANT" not in statement]
+    others += [right for name, right in NOT_ENOUGH.items() if name in statement]
     others += {"ROLE admin": ["ROLE writer"], "ROLE writer": ["ROLE reader"]}.get(", ".join(rights), [])
     grants = [grant(it, dice.choice(["ana", "staff"])) for it in others + rights]
     if rights:

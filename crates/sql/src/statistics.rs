@@ -7,13 +7,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::ArrayRef;
+use arrow::compute::concat;
 use futures::future::join_all;
 use seamline_core::RelationId;
 use seamline_core::cluster::{Sample, Snapshot};
 use seamline_core::statistics::SAMPLE_ROWS;
 
+use crate::scalar::Scalar;
+use crate::value::rows::string_bytes;
+
 /// While every relation has fewer rows than this, any plan is quick, and their sizes say little about the data to come.
 const MIN_TELLING_ROWS: u64 = 10_000;
+
+/// How many sampled rows an expression gets at a time, as it may compute large values on its way.
+const ROWS_AT_A_TIME: usize = 128;
+/// The most bytes of strings that an expression may add to a sample.
+const MOST_COMPUTED_BYTES: usize = 8 << 20;
+
+impl Scalar {
+    /// Its values for some sampled `columns`; none if it fails on a row, or they are too large. No estimate is worth an error.
+    pub(crate) fn evaluate_on_sample(&self, columns: &[ArrayRef]) -> Option<ArrayRef> {
+        let rows = columns[0].len();
+        if self.as_var().is_some() || rows <= ROWS_AT_A_TIME {
+            return self.evaluate(columns, rows).ok();
+        }
+        let (mut parts, mut room) = (Vec::new(), MOST_COMPUTED_BYTES);
+        for start in (0..rows).step_by(ROWS_AT_A_TIME) {
+            let count = ROWS_AT_A_TIME.min(rows - start);
+            let part = self.evaluate(&Vec::from_iter(columns.iter().map(|it| it.slice(start, count))), count).ok()?;
+            room = room.checked_sub(string_bytes(&part))?;
+            parts.push(part);
+        }
+        concat(&Vec::from_iter(parts.iter().map(|part| &**part))).ok()
+    }
+}
 
 /// Samples of some relations, and the size of the cluster. The default knows nothing.
 #[derive(Default)]

@@ -48,6 +48,12 @@ fn trailing_beneath(
     found
 }
 
+/// Whether a view's earlier rows have the columns and the unique keys that a read relies on now. A replacement may change those.
+fn reads_alike(then: &Relation, now: &Relation) -> bool {
+    let is_unchanged = then.evolution.version == now.evolution.version && then.columns == now.columns;
+    is_unchanged || then.view().map(|view| view.built_as) == now.view().map(|view| view.built_as)
+}
+
 impl Session {
     /// Plans a statement. Returns it with a snapshot at which all that it reads can be read.
     pub(super) async fn plan_readable(
@@ -122,17 +128,13 @@ impl Session {
             let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());
             let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
 
-            let shape = |view: &Arc<Relation>| {
-                (view.evolution.version, Vec::from_iter(view.columns.iter().map(|it| it.sql_type.clone())))
-            };
             if self.settings.allow_stale_reads()
                 && !self.transaction().reads_one_epoch()
                 && self.transaction().held.reads.is_none()
                 && planned.statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
-                // The plan relies on the view's present columns and unique keys, which a replacement may have changed.
-                && whole.catalog().get(view).map(shape) == catalog.get(view).map(shape)
+                && whole.catalog().get(view).zip(catalog.get(view)).is_some_and(|(then, now)| reads_alike(then, now))
             {
                 return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }

@@ -155,6 +155,9 @@ impl Adapter {
             (Word(word), _) if word.keyword == ON && keyword(next) == CONFLICT && self.is_in_select_list() => {
                 self.tokens.extend(["WHERE", "TRUE"].map(|word| here(Token::make_keyword(word))));
             }
+            // It doesn't know these two kinds of row locks, which are to be refused like the others.
+            (Word(word), [_, _, FOR]) if word.keyword == NO && keyword(next) == KEY => return,
+            (Word(word), [_, _, FOR]) if word.keyword == KEY && matches!(keyword(next), UPDATE | SHARE) => return,
             // It takes the `FOR` of `substring` only after the `FROM`.
             (LParen, [.., SUBSTRING]) => self.open.push(Parenthesis::Substring(None)),
             (Word(word), _)

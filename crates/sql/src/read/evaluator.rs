@@ -33,19 +33,16 @@ impl Evaluator {
         if self.scalar.as_var().is_some() {
             return self.scalar.evaluate(columns, rows);
         }
-        self.cancel.call(|| self.scalar.evaluate_in_parts(columns, rows))?
+        self.cancel.call(|| self.in_parts(columns, rows))?
     }
-}
 
-impl Scalar {
     /// A batch whose intermediate values are too large together is evaluated in halves.
-    pub(crate) fn evaluate_in_parts(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        match metered(|| self.evaluate(columns, rows)).flatten() {
+    fn in_parts(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        match metered(|| self.scalar.evaluate(columns, rows)).flatten() {
             Err(error) if rows > 1 && [SqlState::LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state) => {}
             values => return values,
         }
-        let half =
-            |start, rows| self.evaluate_in_parts(&Vec::from_iter(columns.iter().map(|it| it.slice(start, rows))), rows);
+        let half = |start, rows| self.in_parts(&Vec::from_iter(columns.iter().map(|it| it.slice(start, rows))), rows);
         let front = half(0, rows / 2)?;
         let back = half(rows / 2, rows - rows / 2)?;
         let bytes = string_bytes(&front) + string_bytes(&back);

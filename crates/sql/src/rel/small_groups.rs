@@ -30,7 +30,7 @@ pub(super) fn rows_per_key(mut rel: &Rel, mut keys: Vec<Scalar>, statistics: &St
     let values = keys.iter().filter(|key| !key.columns().is_empty()).map(|key| {
         let (read, key) = key.close();
         let read = Option::<Vec<_>>::from_iter(read.iter().map(sample))?;
-        key.evaluate_in_parts(&read, read[0].len()).ok()
+        key.evaluate_on_sample(&read)
     });
     Some(SampledKeys::of(&values.collect::<Option<Vec<_>>>()?)?.rows_per_key_in(statistics.rows(*relation)))
 }

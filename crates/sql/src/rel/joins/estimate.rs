@@ -58,7 +58,7 @@ impl Sample {
     fn evaluate(&self, scalar: &Scalar) -> Option<ArrayRef> {
         let (ids, closed) = scalar.close();
         let columns: Vec<_> = ids.iter().map(|id| self.columns.get(id).cloned()).collect::<Option<_>>()?;
-        (!ids.is_empty()).then(|| closed.evaluate_in_parts(&columns, self.len).ok())?
+        (!ids.is_empty()).then(|| closed.evaluate_on_sample(&columns))?
     }
 
     /// The values of all `scalars`, in a form that can be hashed.
