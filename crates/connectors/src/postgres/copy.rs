@@ -45,6 +45,8 @@ use crate::vault::plain;
 const BATCH_BYTES: usize = 4 << 20;
 /// How often a copy asks whether its lock holds anyone up, and so about the longest that it does.
 const BLOCKING_POLL: Duration = Duration::from_millis(250);
+/// After how many unfinished copies in a row a table is reported as down.
+const MAX_SILENT_COPIES: u32 = 4;
 
 /// A snapshot that other connections can take up, while the one that has exported it is left alone.
 struct Exported {
@@ -119,6 +121,11 @@ impl TableCopy<'_> {
             tracing::info!(table = target.table.0, changes, "a table has been copied again");
         }
         drop(job.admit(Batch { writes: Vec::new(), offsets: vec![position.of_table(target.table)] }).await?);
+        if truncated_by.is_none() {
+            let mut link = progress.link;
+            link.unfinished_copies = 0;
+            job.set_settings(target.table, plain(&link), link.types()).await?;
+        }
         if let Some(reason) = reason {
             job.settled().await?;
             job.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
@@ -159,7 +166,8 @@ impl TableCopy<'_> {
     ) -> Result<(Progress, Option<Lsn>)> {
         let mut reader = self.reader(snapshot).await?;
         let shape = self.shape(&mut reader).await?.filter(|shape| self.publication().has(shape));
-        let link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
+        let mut link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
+        link.unfinished_copies += 1;
         let mut mirror = Mirror::new(self.target.clone(), &link, Rejects::new(self.target));
         mirror.truncate();
         let encoding = Encoding::if_ambiguous(catalog).await?;
@@ -233,7 +241,12 @@ impl TableCopy<'_> {
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
             job.amend(table, Command::Retype(table, column, sql_type)).await?;
         }
-        job.report(table, None);
+        let trouble = DOWN.error(format!(
+            "the copy of {} has been broken off {} times, and has started over. To end, it needs a time without recoveries, \
+             changes of workers, lost connections, or rewrites upstream",
+            link.shape.name, self.link.unfinished_copies
+        ));
+        job.report(table, (self.link.unfinished_copies >= MAX_SILENT_COPIES).then_some(&trouble));
         Ok(())
     }
 

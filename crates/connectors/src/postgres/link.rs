@@ -52,6 +52,9 @@ pub struct Link {
     /// The greatest offset that a second copy has replaced. It may be from [an abandoned history](super::position).
     #[serde(default)]
     pub abandoned_offset: Lsn,
+    /// How many copies have been begun since the last that was completed.
+    #[serde(default)]
+    pub unfinished_copies: u32,
 }
 
 impl Link {
@@ -107,6 +110,7 @@ impl Link {
             dropped: BTreeSet::new(),
             had_code_points: false,
             abandoned_offset: 0,
+            unfinished_copies: 0,
         };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
