@@ -27,7 +27,9 @@ impl Layout {
         let has_own_data = has_own_columns || !connection.column(&statements::references(table)).await?.is_empty();
         let key = Key::choose(table, sink, &indexes, &input_key(sink, catalog), has_own_data)?;
         let misfit = conversion::find_misfit(sink, &types)?;
-        Ok(Self { statements: Statements::new(table, sink, key, misfit, has_own_data), has_own_columns })
+        let mut own_columns = connection.column(&statements::writable_columns(table)).await?;
+        own_columns.retain(|name| sink.position(name).is_none());
+        Ok(Self { statements: Statements::new(table, sink, key, misfit, &own_columns, has_own_data), has_own_columns })
     }
 }
 

@@ -22,7 +22,7 @@ use seamline_sql::Type;
 use tokio::time::{Instant, sleep};
 
 use super::layout::Layout;
-use super::statements::{self, CascadeCheck, POSITIONS, Statements};
+use super::statements::{self, CascadeCheck, POSITIONS, Reinsertion, Statements};
 use super::{Settings, claim};
 use crate::job::DOWN;
 use crate::postgres::TIMEOUT;
@@ -219,10 +219,34 @@ impl<'a> Receiver<'a> {
         Ok(true)
     }
 
-    /// Given all rows, brings the table to them and their checksum. One round may not do: a deletion can cascade to rows that
-    /// were right, and an update may need a unique value that another has yet to give up. Fails if such a cascade has taken the
-    /// receiver's own data along, which to insert the row again wouldn't bring back.
+    /// Given all rows, brings the table to them and their checksum.
     async fn write_all(&mut self, checksum: i128) -> Result<()> {
+        self.link.query("SAVEPOINT all_rows").await?;
+        let Err(obstacle) = self.write_in_rounds(checksum).await? else { return Ok(()) };
+        if self.reinsert().await? && self.audit().await? == checksum { Ok(()) } else { Err(obstacle) }
+    }
+
+    /// Undoes the rounds, and makes a [`Reinsertion`] instead, if that loses nothing. Returns whether it has.
+    async fn reinsert(&mut self) -> Result<bool> {
+        let Some(Reinsertion { of_changes, of_all }) = self.statements.reinsertion.clone() else { return Ok(false) };
+        let side_effects = statements::side_effects(&self.link.settings.table);
+        if !self.link.query(&format!("ROLLBACK TO all_rows; {side_effects}")).await?.is_empty() {
+            return Ok(false);
+        }
+        self.expected_writes = None;
+        let write =
+            if self.self_references.is_empty() { self.statements.make_way.clone() + &of_changes } else { of_all };
+        match self.link.query(&write).await {
+            Err(error) if is_verdict(&error) => Ok(false),
+            Err(error) => Err(error),
+            // Only now does a lock keep new ones out.
+            Ok(_) => Ok(self.link.query(&side_effects).await?.is_empty()),
+        }
+    }
+
+    /// One round may not do: a deletion can cascade to rows that were right, and an update may need a unique value that another
+    /// has yet to give up. The inner error says why no number of rounds will, as when such a cascade takes the receiver's own data along.
+    async fn write_in_rounds(&mut self, checksum: i128) -> Result<Result<()>> {
         let (mut last_found, mut collision, mut cascade_check) = (None, None, None);
         for round in 0..MAX_ROUNDS {
             if round > 0 {
@@ -235,8 +259,10 @@ impl<'a> Receiver<'a> {
             if round == 0 && deletions > 0 {
                 cascade_check = self.statements.cascade_check.clone();
             }
-            if let Some(check) = &cascade_check {
-                self.check_cascades(check, round).await?;
+            if let Some(check) = &cascade_check
+                && let Some(loss) = self.find_loss(check, round).await?
+            {
+                return Ok(Err(loss));
             }
             self.link.query("SAVEPOINT round").await?;
             collision = self.write(deletions > 0).await?.err();
@@ -247,28 +273,28 @@ impl<'a> Receiver<'a> {
             }
             let found = self.audit().await?;
             if found == checksum {
-                return Ok(());
+                return Ok(Ok(()));
             } else if last_found.replace(found) == Some(found) {
                 break;
             }
         }
         let table = &self.link.settings.table;
-        Err(collision.unwrap_or_else(|| {
+        collision.map(Err).ok_or_else(|| {
             DOWN.error(format!(
                 "{table} doesn't keep the rows that are sent: a trigger or a rule changes them, or another client does"
             ))
-        }))
+        })
     }
 
-    /// Fails if a row is missing at the start of this `round` that was there at the start of the first.
-    async fn check_cascades(&mut self, check: &CascadeCheck, round: usize) -> Result<()> {
+    /// The error for a row that is missing at the start of this `round`, and was there at the start of the first.
+    async fn find_loss(&mut self, check: &CascadeCheck, round: usize) -> Result<Option<Error>> {
         let query = if round == 0 { &check.note_missing } else { &check.find_lost };
-        let Some(row) = self.link.query(query).await?.concat().pop() else { return Ok(()) };
-        Err(DOWN.error(format!(
+        let Some(row) = self.link.query(query).await?.concat().pop() else { return Ok(None) };
+        Ok(Some(DOWN.error(format!(
             "a deletion from {} would take along the row {row}, which stays, and what the receiver has added to it: \
              make the foreign key that cascades ON DELETE NO ACTION, or change the trigger that does",
             self.link.settings.table
-        )))
+        ))))
     }
 
     /// Writes the changes to the table. Returns by how much that has changed its checksum, and how many rows were added or removed,

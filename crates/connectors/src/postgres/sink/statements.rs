@@ -57,6 +57,8 @@ pub struct Statements {
     pub apply_in_place: Option<String>,
     /// If [`Self::apply`] updates rows: makes those updates and deletions that the constraints allow one at a time.
     pub apply_singly: Option<String>,
+    /// If [`Self::apply`] updates rows: the last resort when no order of updates and deletions will do.
+    pub reinsertion: Option<Reinsertion>,
     /// Returns the checksum of the whole table.
     pub checksum: String,
     /// Returns a count that rises by one with each row that the transaction writes to the table, by way of triggers too.
@@ -76,8 +78,26 @@ pub struct CascadeCheck {
     pub find_lost: String,
 }
 
+/// Statements that delete rows and insert them again, with their own columns as they were. That loses nothing unless the table has
+/// [`side_effects`].
+#[derive(Clone)]
+pub struct Reinsertion {
+    /// For just the rows that differ, after [`Statements::make_way`].
+    pub of_changes: String,
+    /// For all rows, as a cascade within the table may take any.
+    pub of_all: String,
+}
+
 impl Statements {
-    pub fn new(table: &str, sink: &Relation, key: Option<Key>, misfit: Option<String>, has_own_data: bool) -> Self {
+    /// `own_columns` are those that the sink doesn't send, and that aren't generated.
+    pub fn new(
+        table: &str,
+        sink: &Relation,
+        key: Option<Key>,
+        misfit: Option<String>,
+        own_columns: &[String],
+        has_own_data: bool,
+    ) -> Self {
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..sink.columns.len()).map(item)).join(", ");
         let name = |index: usize| escape_identifier(&sink.columns[index].name);
         let (names, fields) = (list(&name), list(&|index| format!("c{index}")));
@@ -114,6 +134,9 @@ impl Statements {
             ["deleted", "updated", "inserted"].map(|it| format!("(SELECT {returned} FROM {it})"));
         let all = "n AS NOT MATERIALIZED (TABLE pg_temp.seamline_net)";
         let cascade_check = has_own_data.then(|| CascadeCheck::new(table, key.as_ref()));
+        let reinsertion = key.as_ref().filter(|_| has_own_data).map(|key| {
+            Reinsertion::new(table, &names, own_columns, &has_key_of(key, "n.typed"), &format!("{all}, {deleted}"))
+        });
         let in_turn = format!("WITH {all}, {deleted} SELECT {lost}; WITH {all}, {inserted} SELECT {gained}, 0");
         let (apply, apply_in_place, apply_singly) = match key {
             None => (in_turn, None, None),
@@ -175,11 +198,40 @@ impl Statements {
             apply: on_trusted_path(table, &apply),
             apply_in_place: apply_in_place.map(|it| on_trusted_path(table, &it)),
             apply_singly: apply_singly.map(|it| on_trusted_path(table, &it)),
+            reinsertion,
             checksum: on_trusted_path(table, &format!("SELECT {} FROM {table} t", sum(&hash(&text)))),
             writes: format!("SELECT sum({own}) FROM {parts} parts"),
             all_writes: format!(
                 "SELECT sum({own} + {reported}) FROM {parts} parts HAVING current_setting('server_version_num')::int >= 150000"
             ),
+        }
+    }
+}
+
+impl Reinsertion {
+    /// `is_same` tests whether the table's row `t` has the key of the change `n`. `deletion` defines the query `deleted`.
+    fn new(table: &str, names: &str, own_columns: &[String], is_same: &str, deletion: &str) -> Self {
+        let list = |item: &dyn Fn(usize, String) -> String| {
+            String::from_iter(own_columns.iter().enumerate().map(|(at, name)| item(at, escape_identifier(name))))
+        };
+        let save = format!(
+            "CREATE TEMPORARY TABLE seamline_saved ON COMMIT DROP AS SELECT n.typed, t.tableoid IS NOT NULL AS stays {}
+            FROM pg_temp.seamline_net n LEFT JOIN {table} t ON {is_same}, pg_catalog.generate_series(1, n.weight)",
+            list(&|at, name| format!(", t.{name} AS own{at}"))
+        );
+        // One statement, so that foreign keys are checked once all rows are back. The count has the deletions made first.
+        let saved = "pg_temp.seamline_saved WHERE (SELECT pg_catalog.count(*) FROM deleted) IS NOT NULL";
+        let write = format!(
+            "WITH {deletion},
+                kept AS (INSERT INTO {table} ({names} {}) OVERRIDING SYSTEM VALUE SELECT (typed).* {} FROM {saved} AND stays)
+            INSERT INTO {table} ({names}) SELECT (typed).* FROM {saved} AND NOT stays",
+            list(&|_, name| format!(", {name}")),
+            list(&|at, _| format!(", own{at}"))
+        );
+        let write = format!("{write}; SET CONSTRAINTS ALL IMMEDIATE");
+        Self {
+            of_changes: on_trusted_path(table, &format!("{save}; {write}")),
+            of_all: on_trusted_path(table, &format!("{save}; DELETE FROM {table}; {write}")),
         }
     }
 }
@@ -256,6 +308,27 @@ pub fn references(table: &str) -> String {
     )
 }
 
+/// Returns a row if deleting one of the table's rows and inserting it again may do more than that: by a trigger, by a rule, or by
+/// another table's `ON DELETE` action. So it does if that would bypass an `ON UPDATE` action.
+pub fn side_effects(table: &str) -> String {
+    let parts = with_descendants(table);
+    format!(
+        "SELECT FROM pg_constraint WHERE confdeltype <> 'a' AND oid IN ({}) OR confupdtype <> 'a' AND confrelid IN {}
+        UNION ALL SELECT FROM pg_trigger WHERE tgrelid IN {parts} AND NOT tgisinternal
+        UNION ALL SELECT FROM pg_rewrite WHERE ev_class IN {parts}",
+        references(table),
+        overlapping(table)
+    )
+}
+
+/// Returns the names of the columns that can be given a value.
+pub fn writable_columns(table: &str) -> String {
+    format!(
+        "SELECT attname FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+        oid(table)
+    )
+}
+
 /// Returns the names of the foreign keys from a table to itself.
 pub fn self_references(table: &str) -> String {
     let parts = with_descendants(table);
@@ -269,7 +342,7 @@ pub fn definition(table: &str) -> String {
     format!(
         "{lock} SELECT hashtextextended(concat(
             ARRAY(SELECT (oid, relfilenode) FROM pg_class JOIN {parts} parts USING (oid) ORDER BY oid),
-            ARRAY(SELECT (attname, atttypid, atttypmod) FROM pg_attribute WHERE attrelid = {oid} ORDER BY attnum),
+            ARRAY(SELECT (attname, atttypid, atttypmod, attgenerated) FROM pg_attribute WHERE attrelid = {oid} ORDER BY attnum),
             ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {oid} AND indisunique AND indisvalid ORDER BY 1),
             ARRAY({})) COLLATE \"C\", 0)",
         references(table)
