@@ -186,6 +186,10 @@ def test_values_are_converted_by_their_own_types(cluster, registry, follow):
         ("bigint", "float", 2.0**31, 2**31),
         ("numeric", "float", 2.0**30, 2**30),
         ("float8", "float", 2.0**31, 2**31),
+        ("numeric(12, 3)", "float", 1234567.875, Decimal("1234567.875")),
+        ("numeric", "double", 2.0**62, 2**62),
+        ("bigint", ["null", "int", "float"], 2.0**31, 2**31),
+        ("float8", ["null", "int", "float"], 2**31 - 1, 2**31 - 1),
         ("numeric", record("Scaled", value="bytes", scale="int"), {"value": b"\x07\xcf", "scale": 2}, Decimal("19.99")),
     ]
     columns, types, values, stored = ({f"c{n}": it for n, it in enumerate(part)} for part in zip(*cases, strict=True))

@@ -58,13 +58,15 @@ impl Conversion<'_> {
     fn typed_number<'a>(&self, ty: Type, value: &'a str) -> Cow<'a, str> {
         let is_integer = matches!(ty, Type::SmallInt | Type::Int | Type::BigInt);
         let float = match self.logical {
-            Logical::Float => value.parse::<f32>().ok().map(f64::from),
-            _ if is_integer && value.contains(['e', 'E']) => value.parse().ok(),
+            // A whole number is exact as it is, and may be an integer in a union with floats.
+            Logical::Float if value.contains(['.', 'e', 'E']) => value.parse::<f32>().ok().map(f64::from),
+            logical if (is_integer || logical == Logical::Plain) && value.contains(['e', 'E']) => value.parse().ok(),
             _ => None,
         };
         match (float, value.split_once('.')) {
             (Some(float), _) if ty == Type::Double => logical::float(float).into(),
             (Some(float), _) if float.fract() == 0.0 => format!("{float:.0}").into(),
+            (Some(float), _) if !is_integer => logical::float(float).into(),
             (None, Some((whole, fraction))) if is_integer && fraction.bytes().all(|it| it == b'0') => whole.into(),
             _ => value.into(),
         }

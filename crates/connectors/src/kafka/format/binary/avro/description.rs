@@ -47,6 +47,7 @@ fn field(schema: &Schema, id: Id, column: &Column) -> connect::Field {
         (Form::Bytes | Form::Fixed(_), None) => "bytes",
         (Form::Integer, None) => notes["type"].as_str().unwrap_or("int64"),
         (Form::Float, _) => "float",
+        (Form::Union { branches, .. }, _) if has_only_floats_as_fractions(schema, branches) => "float",
         (Form::Integer | Form::Double | Form::Boolean | Form::Map(_), _) => "flat",
         _ => "other",
     };
@@ -70,6 +71,12 @@ fn field(schema: &Schema, id: Id, column: &Column) -> connect::Field {
         write_default(schema, node, default, &mut out).map(|()| out.json().to_owned())
     });
     connect::Field { is_optional, default, is_array, ..connect::Field::new(name, Some(plain_type), parameter) }
+}
+
+fn has_only_floats_as_fractions(schema: &Schema, branches: &[Id]) -> bool {
+    let nodes = || branches.iter().map(|&branch| &schema.nodes[branch]);
+    nodes().any(|it| matches!(it.form, Form::Float))
+        && !nodes().any(|it| matches!(it.form, Form::Double) || matches!(it.logical, Some(LogicalType::Decimal { .. })))
 }
 
 /// Writes the JSON of a value that equals a `default`.
