@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import patiently, refused, until
+from harness import known_issue, patiently, refused, shows_bug, until
 from harness.clocks import wrong_clock
 from harness.kafka import Tansu
 from harness.limited_broker import LimitedBroker
@@ -84,3 +84,43 @@ def test_a_key_that_only_changes_its_spelling_stays_for_a_reader(mock, launch):
         cluster.sql(f"INSERT INTO t VALUES ({n}, {n}.00)")
         until(lambda n=n: cluster.sql(f"SELECT * FROM back WHERE n = {n}"), "a later row has come back")
     await_same_rows(cluster, "back", "t")
+
+
+def test_a_successor_with_another_key_is_refused_though_the_last_messages_are_tombstones(stack, mock, launch):
+    cluster = launch(workers=1)
+    mock.create("out", 2)
+    cluster.sql("CREATE TABLE t (a int, b int)", "INSERT INTO t SELECT n, n FROM generate_series(1, 500) n")
+    topic = stack.enter_context(Readback(mock, "out"))
+    for statement in sink(mock, "t", "a, b"), "DELETE FROM t WHERE a > 100":
+        topic.await_rows(cluster.sql(statement, "SELECT * FROM t"))
+    with refused("22023", "use a new topic"):
+        cluster.sql("DROP SINK s", sink(mock, "t", "b, a"))
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize("type, first, second", [("numeric", "1.0", "1.00"), ("float8", "0", "-0")])
+def test_a_sink_is_down_while_two_rows_spell_one_key_differently(stack, mock, launch, type, first, second, has_index):
+    cluster = launch(workers=1)
+    mock.create("out", 2)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, k {type})", *["CREATE INDEX ON t (k) INCLUDE (id)"] * has_index)
+    cluster.sql(f"INSERT INTO t VALUES (1, '{first}')", sink(mock, "t", "k"))
+    topic = stack.enter_context(Readback(mock, "out", raw))
+    until(topic.poll, "the topic has the row")
+    cluster.sql(f"INSERT INTO t VALUES (2, '{second}')")
+    assert "several rows" in until(lambda: cluster.value("SELECT error FROM seamline.sinks"), "the sink is down")
+    cluster.sql("DELETE FROM t WHERE id = 1")
+    until(lambda: len(topic.poll()) == 3, "the sink has gone on")
+    cluster.sql(f"CREATE TABLE copy (id int, k numeric(9, 2) PRIMARY KEY) {mock.source('out', format='upsert-json')}")
+    assert cluster.sql("SELECT id FROM copy") == [(2,)]
+
+
+@known_issue("a Kafka sink can't be created again once its schema has another name")
+def test_a_sink_can_be_created_again_after_its_schema_was_renamed(stack, mock, launch):
+    cluster = launch(workers=1)
+    mock.create("out", 2)
+    cluster.sql("CREATE SCHEMA next", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    cluster.sql(sink(mock, "t", name="next.s"))
+    stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
+    cluster.sql("ALTER SCHEMA next RENAME TO live", "DROP SINK live.s")
+    with shows_bug("22023"):
+        cluster.sql(sink(mock, "t", name="live.s"))

@@ -43,4 +43,4 @@ pub use statement::write::{
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;
 pub use value::zone::Zone;
-pub use value::{Element, Foreign, Interval, Lists, Object, Type, parse_char, print_char};
+pub use value::{Element, Foreign, Interval, Lists, Object, Type, key as comparison_key, parse_char, print_char};

@@ -4,6 +4,9 @@
 //! It must have the same key as that *predecessor*: readers that decode keys would take a tombstone in the old spelling for the
 //! deletion of the row in the new one.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use seamline_core::catalog::Relation;
@@ -29,13 +32,13 @@ const SHOWN: [&str; 6] = ["brokers", "topic", "security_protocol", "sasl_mechani
 const SECRET: [&str; 4] = ["sasl_password", "ssl_certificate", "ssl_key", "ssl_key_password"];
 /// As a number of partitions or of replicas.
 const BROKERS_DEFAULT: i32 = -1;
-/// How many of each partition's last messages are searched for the predecessor, and how many of its keys are looked at.
+/// How many of each partition's last messages are searched for the predecessor at first, and how many of its keys are looked at.
 const SAMPLE_MESSAGES: usize = 100;
 
 /// The newest sink that has written to a topic.
 struct Predecessor {
     signature: Signature,
-    /// Those of some of its rows.
+    /// Those of some of its rows; or of an earlier sink's, if it has sent none.
     keys: Vec<Vec<u8>>,
 }
 
@@ -124,20 +127,29 @@ fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
 }
 
 /// A sink undoes whatever an older one sends, so the newest one is among the writers of the last messages.
-fn find_predecessor(topic: &Topic, mut ranges: Ranges) -> Result<Option<Predecessor>> {
-    ranges.values_mut().for_each(|it| it.start = it.start.max(it.end.saturating_sub(SAMPLE_MESSAGES as u64)));
-    let mut newest = None::<Predecessor>;
-    topic.read(&ranges, |found| {
-        let Some(signature) = found.signature.and_then(Signature::parse) else { return Ok(()) };
-        newest.take_if(|it| it.signature < signature);
-        let newest = newest.get_or_insert_with(|| Predecessor { signature: signature.clone(), keys: Vec::new() });
-        // Its tombstones may be for others' keys.
-        if newest.signature == signature && found.value.is_some() && newest.keys.len() < SAMPLE_MESSAGES {
-            newest.keys.extend(found.key.map(Vec::from));
+/// It looks further back for as long as those are all tombstones, which may be for others' keys.
+fn find_predecessor(topic: &Topic, all: Ranges) -> Result<Option<Predecessor>> {
+    let mut count = SAMPLE_MESSAGES as u64;
+    loop {
+        let last = |range: &Range<u64>| range.start.max(range.end.saturating_sub(count))..range.end;
+        let ranges = Ranges::from_iter(all.iter().map(|(&partition, range)| (partition, last(range))));
+        let mut writers = BTreeMap::<_, Vec<_>>::new();
+        topic.read(&ranges, |found| {
+            let Some(signature) = found.signature.and_then(Signature::parse) else { return Ok(()) };
+            let keys = writers.entry(signature).or_default();
+            if found.value.is_some() && keys.len() < SAMPLE_MESSAGES {
+                keys.extend(found.key.map(Vec::from));
+            }
+            Ok(())
+        })?;
+        let keys = writers.values().rfind(|keys| !keys.is_empty()).cloned();
+        if keys.is_some() || ranges == all {
+            return Ok(writers
+                .pop_last()
+                .map(|(signature, _)| Predecessor { signature, keys: keys.unwrap_or_default() }));
         }
-        Ok(())
-    })?;
-    Ok(newest)
+        count = count.saturating_mul(8);
+    }
 }
 
 fn create(settings: &Connection) -> Result<()> {

@@ -18,7 +18,7 @@ use seamline_core::source::Sink;
 use seamline_core::source_writer::SourceWriter;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Error, Position, RelationId, Result, SqlState};
-use seamline_sql::{Field, Type};
+use seamline_sql::{Field, Type, comparison_key};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +30,7 @@ use super::producer::{BatchBytes, Producer};
 use super::settings::{Signature, SinkSettings};
 use super::topic::{Found, Ranges, Reached, Topic, check_wanted};
 use crate::kafka::brokers::Offsets;
+use crate::kafka::row_key::row_keys;
 use crate::sink::{ChangeFeed, changes_since, input};
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new("23505");
@@ -162,13 +163,13 @@ impl<'a> Round<'a> {
     /// A full round has a use for the changes too: consumers may know of keys whose messages have since expired.
     pub fn run(mut self, since: Option<Position>, ranges: &Ranges) -> Result<Option<(Offsets, Digests)>> {
         if self.is_full {
-            self.check_unique()?;
+            self.check_unique(Selection::default())?;
         }
         // A reader that decodes keys takes `1.0` and `1.00` for one, as it does a key in two partitions. So wherever a row's
         // old key may differ from its new one only in that way, the tombstone must come first.
         let reads_back = ranges.values().any(|range| !range.is_empty());
-        let has_aliases = reads_back || self.key_fields.iter().any(|field| has_several_spellings(field.ty));
-        let passes = if has_aliases { &[Pass::Tombstones, Pass::Values][..] } else { &[Pass::All] };
+        let has_spellings = self.key_fields.iter().any(|field| has_several_spellings(field.ty));
+        let passes = if reads_back || has_spellings { &[Pass::Tombstones, Pass::Values][..] } else { &[Pass::All] };
         // Each later read goes at least as far as the first.
         let (waiter, mut first_read) = (self.clients.waiter.clone(), None::<Reached>);
         for &pass in passes {
@@ -192,7 +193,11 @@ impl<'a> Round<'a> {
                 }
                 first_read.get_or_insert(reached);
                 let selection = changes.map(|changes| self.note_changes(changes, &mut ledger)).transpose()?;
-                self.send(pass, selection.filter(|_| !self.is_full).unwrap_or_default(), &mut ledger)?;
+                let selection = selection.filter(|_| !self.is_full).unwrap_or_default();
+                if has_spellings && pass == Pass::Tombstones && !self.is_full && !ledger.entries.is_empty() {
+                    self.check_unique(selection.clone())?;
+                }
+                self.send(pass, selection, &mut ledger)?;
                 if !ledger.next_slice() {
                     break;
                 }
@@ -311,8 +316,8 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Fails if any two rows have the same key.
-    fn check_unique(&mut self) -> Result<()> {
+    /// Fails if any two selected rows have equal keys, in whatever spelling.
+    fn check_unique(&mut self, selection: Selection) -> Result<()> {
         let columns = pick(&self.columns, &self.key);
         let primary_key = self.snapshot.catalog().get(self.relation).map_or(&[][..], |it| it.key());
         if !primary_key.is_empty() && primary_key.iter().all(|column| columns.contains(column)) {
@@ -320,10 +325,14 @@ impl<'a> Round<'a> {
         }
         let mut ledger = Ledger::new();
         loop {
-            self.scan(Selection::default(), columns.clone(), |this, keys| {
-                for row in 0..keys.num_rows() {
+            self.scan(selection.clone(), columns.clone(), |this, keys| {
+                // A type without equality is compared as it is stored.
+                let comparable =
+                    |(it, values): (&Field, &ArrayRef)| comparison_key(it.ty, values).unwrap_or(values.clone());
+                let comparable = Vec::from_iter(this.key_fields.iter().zip(keys.columns()).map(comparable));
+                for (row, key) in row_keys(&comparable, &Vec::from_iter(0..comparable.len()))?.iter().enumerate() {
                     let mut is_first = false;
-                    let entry = ledger.entry(hash(this.keys.encode(keys.columns(), row)?), || is_first = true);
+                    let entry = ledger.entry(hash(key.data()), || is_first = true);
                     if entry.is_some() && !is_first {
                         return Err(this.repeated(keys.columns(), row));
                     }
