@@ -481,7 +481,8 @@ def test_text_is_not_sorted_if_its_encoding_has_another_order(cluster, upstream)
             cluster.sql(query)
 
 
-OF_BYTES = ["md5(@)", "octet_length(@)", "bit_length(@)", "ascii(@)", "@::bytea", "chr(CASE @ WHEN 'ab' THEN 97 ELSE 200 END)"]
+OF_BYTES = ["md5(@)", "octet_length(@)", "bit_length(@)", "@::bytea"]
+OF_CODES = ["ascii(@)", "chr(CASE @ WHEN 'ab' THEN 97 ELSE 200 END)"]
 OF_CHARACTERS = [
     *["length(@)", "substr(@, 3)", "left(@, 2)", "right(@, 1)", "strpos(@, 'b')", "lpad(@, 5)", "rpad('a', 4, @)", "reverse(@)"],
     *["overlay(@ PLACING 'x' FROM 1)", "btrim('a', @)", "translate('b', @, 'xyz')", "@::varchar(2)", "string_to_array(@, NULL)::text"],
@@ -496,8 +497,8 @@ OF_NEITHER = [
 @pytest.mark.parametrize("encoding", ["UTF8", "LATIN1", "WIN1252", "SQL_ASCII"])
 def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluster, upstream, encoding):
     follow_in_encoding(cluster, upstream, encoding, "('ab'), ('éb')")
-    unlike = OF_BYTES * (encoding != "UTF8") + OF_CHARACTERS * (encoding == "SQL_ASCII")
-    for call in OF_BYTES + OF_CHARACTERS + OF_NEITHER:
+    unlike = {"UTF8": [], "SQL_ASCII": OF_CODES + OF_CHARACTERS}.get(encoding, OF_BYTES + OF_CODES)
+    for call in OF_BYTES + OF_CODES + OF_CHARACTERS + OF_NEITHER:
         query = f"""SELECT {call.replace("@", '(k COLLATE "C")')} FROM t WHERE k = """
         agree(cluster, upstream, query + "'ab'")
         if call in unlike:
@@ -510,11 +511,17 @@ def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluste
             cluster.sql("WITH first AS (SELECT md5('é') AS hash) SELECT hash FROM first, t")
 
 
-@known_issue("Functions of bytes are refused in SQL_ASCII, although its text has the same bytes here.")
 def test_text_in_sql_ascii_has_the_same_bytes_here(cluster, upstream):
     follow_in_encoding(cluster, upstream, "SQL_ASCII", "('éb')")
+    agree(cluster, upstream, "SELECT md5(k) AS a, octet_length(k) AS b, encode(k::bytea, 'hex') AS c FROM t")
+    agree(cluster, upstream, 'SELECT k::"char"::text FROM t')
+
+
+@known_issue("ascii is refused in LATIN1, although its characters have the same codes here")
+def test_text_in_latin1_has_the_same_codes_here(cluster, upstream):
+    follow_in_encoding(cluster, upstream, "LATIN1", "('éb')")
     with shows_bug("0A000"):
-        agree(cluster, upstream, "SELECT md5(k) AS a, octet_length(k) AS b, encode(k::bytea, 'hex') AS c FROM t")
+        agree(cluster, upstream, "SELECT ascii(k) FROM t")
 
 
 def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, upstream):

@@ -88,6 +88,13 @@ def test_an_attached_table_stops_if_a_gap_is_older_than_tombstones_get(topic, cl
     assert cluster.value("SELECT * FROM v") == 2
 
 
+def other_clock(library, shift_s, has_moved):
+    """The environment of a process with such a clock."""
+    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
+    subprocess.run([*argv, "-o", library], input=OTHER_CLOCK, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 def stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved):
     """The outage outlasts any retention under an hour."""
     topic.create(retention_ms)
@@ -96,10 +103,9 @@ def stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_m
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
     topic.send_each(("deleted", None), ("kept", {}))
     topic.remove(1)
-    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
-    subprocess.run([*argv, "-o", tmp_path / "clock.so"], input=OTHER_CLOCK, text=True, check=True)
+    environment = other_clock(tmp_path / "clock.so", shift_s, has_moved)
     time.sleep(retention_ms % HOUR_MS / 1000)
-    worker.pid = cluster.spawn_node(worker.argv, worker.name, {"LD_PRELOAD": str(tmp_path / "clock.so")}).pid
+    worker.pid = cluster.spawn_node(worker.argv, worker.name, environment).pid
     cluster.nodes.append(worker)
     until(lambda: f" pid={worker.pid} " in (cluster.folder / f"{worker.name}.log").read_text(), "it has its ports")
     return has_stopped(cluster)
@@ -118,8 +124,14 @@ def test_a_wrong_clock_hides_no_lost_tombstone(topic, cluster, tmp_path, retenti
     assert stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved) == stops
 
 
-@known_issue("on another machine, a clock that is behind by the length of an outage hides it", strict=False)
 def test_another_machines_clock_hides_no_lost_tombstone_in_a_quiet_topic(topic, cluster, tmp_path):
+    assert stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
+
+
+@known_issue("after a reboot, clocks that are all behind by the length of the outage hide it", strict=False)
+def test_clocks_that_are_all_behind_hide_no_lost_tombstone(topic, cluster, tmp_path):
+    cluster.restart("coordinator-0", other_clock(tmp_path / "leader.so", -12, has_moved=True))
+    patiently(cluster.sql, "FLUSH")
     stops = stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
     with shows_bug():
         assert stops

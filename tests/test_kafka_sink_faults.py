@@ -6,9 +6,10 @@ import threading
 import time
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness import PATIENCE_S, patiently, seconds_until, until
+from harness import PATIENCE_S, in_background, patiently, seconds_until, until
 from harness.kafka import Tansu
 from harness.limited_broker import LimitedBroker
 from harness.readback import Readback
@@ -75,10 +76,8 @@ def runs_a_kafka_client(node):
         return any(name.read_text().startswith("rdk:") for name in Path(f"/proc/{node.pid}/task").glob("*/comm"))
 
 
-@pytest.mark.parametrize("is_cut_off", [False, True], ids=["slow", "cut off"])
-def test_a_sink_whose_worker_is_cut_off_sends_no_tombstone_for_a_live_key(stack, tmp_path, launch, is_cut_off):
-    brokers = stack.enter_context(Relay())
-    tansu = stack.enter_context(Tansu(tmp_path, brokers))
+def with_a_relay_to_the_leader(stack, launch):
+    """A cluster, and a way to cut a worker off: the leader sees the connection end, and the worker hears nothing."""
     cluster, said, silenced = launch(workers=2), {}, set()
     leader = stack.enter_context(Relay(int(cluster.node("coordinator-0").peer.rpartition(":")[2])))
 
@@ -90,6 +89,53 @@ def test_a_sink_whose_worker_is_cut_off_sends_no_tombstone_for_a_live_key(stack,
     leader.drops = note_or_drop
     cluster.restart("coordinator-0", peer_advertise=leader.address)
     until(lambda: len(cluster.shares()) == 2, "both workers have partitions")
+
+    def cut_off(worker):
+        silenced.update(client for client, data in said.items() if worker.name.encode() in data)
+        time.sleep(0.15)
+        for end, connection in leader.connections.copy().items():
+            if connection.client in silenced and end is not connection.client:
+                end.shutdown(socket.SHUT_RDWR)
+
+    return cluster, cut_off
+
+
+def test_a_worker_that_is_cut_off_sends_no_rows_for_its_successor_to_undo(stack, mock, launch):
+    """Its clients' reads tell it of later commits."""
+    cluster, cut_off = with_a_relay_to_the_leader(stack, launch)
+    mock.create("out", 4)
+    patiently(cluster.sql, "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
+    cluster.sql(f"CREATE SINK s FROM t {mock.source('out', primary_key='id')}")
+    topic = stack.enter_context(Readback(mock, "out"))
+    until(topic.poll, "the topic has a row")
+    [sender] = until(
+        lambda: len(found := list(filter(runs_a_kafka_client, cluster.workers))) == 1 and found, "one sends"
+    )
+    own, deadline = cluster.workers.index(sender), time.monotonic() + 6
+
+    def repeat(statement, worker):
+        while time.monotonic() < deadline:
+            with contextlib.suppress(psycopg.Error):
+                cluster.sql(statement, worker=worker)
+            time.sleep(0.03)
+
+    clients = [
+        in_background(repeat, "SELECT current_epoch()", own),
+        in_background(repeat, "INSERT INTO t DEFAULT VALUES", 1 - own),
+    ]
+    poll_for(topic, 1)
+    cut_off(sender)
+    for client in clients:
+        client.result()
+    topic.await_rows(patiently(cluster.sql, "SELECT * FROM t"))
+    assert all(it.value for it in topic.messages), "no row was ever deleted"
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True], ids=["slow", "cut off"])
+def test_a_sink_whose_worker_is_cut_off_sends_no_tombstone_for_a_live_key(stack, tmp_path, launch, is_cut_off):
+    brokers = stack.enter_context(Relay())
+    tansu = stack.enter_context(Tansu(tmp_path, brokers))
+    cluster, cut_off = with_a_relay_to_the_leader(stack, launch)
     tansu.create("out", 1)
     patiently(cluster.sql, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
     cluster.sql(f"CREATE SINK s FROM t {tansu.source('out', primary_key='id')}")
@@ -109,12 +155,8 @@ def test_a_sink_whose_worker_is_cut_off_sends_no_tombstone_for_a_live_key(stack,
     brokers.drops = hold_the_sinks_fetch
     tansu.send("out", [(b'{"id":1}', b'{"id":1}')])  # As a retry that landed twice, it is read back.
     until(lambda: cluster.sql("FLUSH") or is_held.is_set(), "the sink reads its topic back")
-    if is_cut_off:  # The leader sees the connection end, and the worker only hears nothing.
-        silenced |= {client for client, data in said.items() if sender.name.encode() in data}
-        time.sleep(0.15)
-        for end, connection in leader.connections.copy().items():
-            if connection.client in silenced and end is not connection.client:
-                end.shutdown(socket.SHUT_RDWR)
+    if is_cut_off:
+        cut_off(sender)
     other = 1 - cluster.workers.index(sender)
     assert seconds_until(lambda: cluster.sql("INSERT INTO t VALUES (2)", worker=other), PATIENCE_S) is not None
     poll_for(topic, 1)

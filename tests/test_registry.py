@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
-from harness import known_issue, shows_bug, until
+from harness import refused, until
 from harness.kafka import await_offsets
 from harness.registry import Handler, Registry
 
@@ -129,7 +129,6 @@ def test_a_known_schema_is_read_while_the_registry_is_down(cluster, mock, regist
     assert cluster.sql("SELECT * FROM t") == [(7, 50)] * 2
 
 
-@known_issue("the schemas that ids have stood for are not stored")
 def test_an_id_that_is_reused_while_the_cluster_is_down_misreads_no_older_message(cluster, mock, registry, read):
     old, new, message = FORMATS["avro"]
     registry.register(old, "t-value")
@@ -139,5 +138,26 @@ def test_an_id_that_is_reused_while_the_cluster_is_down_misreads_no_older_messag
     registry.entries[0] = new
     cluster.start()
     await_offsets(cluster, {"t/0": 1})
-    with shows_bug():
-        assert (50, 7) not in cluster.sql("SELECT * FROM t")
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    with refused("22000", "has given its id to another schema"):
+        cluster.sql("SELECT * FROM t")
+    assert cluster.sql("DELETE FROM t_rejected", "SELECT * FROM t") == [(7, 50)]
+
+
+def test_a_reused_id_is_noticed_with_the_very_next_message(cluster, mock, registry, read):
+    """The schema changes right behind a lookup."""
+    old, new, message = FORMATS["avro"]
+    registry.register(old, "t-value")
+    read("avro", message, on_error="skip")
+
+    class Changing(list):
+        def __getitem__(self, index):
+            registry.entries = [new]
+            mock.send("t", [message])
+            return old
+
+    registry.entries = Changing([old])
+    time.sleep(1.1)
+    mock.send("t", [message])
+    await_offsets(cluster, {"t/0": 2})
+    assert (2,) in cluster.sql("SELECT source_offset FROM t_rejected")

@@ -324,7 +324,6 @@ def test_a_receiver_that_is_restored_from_a_backup_catches_up(small, receiver):
         await_equal(small, receiver, "report", "t")
 
 
-@known_issue("after a recovery, a sink that was down is shown as running until it has failed again", strict=False)
 def test_a_sink_that_is_down_stays_so_through_a_recovery(small, receiver):
     """Its receiver has gone silent meanwhile, so that the next attempt takes long to fail."""
     with Relay(receiver.port) as relay:
@@ -337,8 +336,7 @@ def test_a_sink_that_is_down_stays_so_through_a_recovery(small, receiver):
         relay.drops = lambda *_: True
         small.kill()
         small.start()
-        with shows_bug():
-            assert patiently(small.value, "SELECT state FROM seamline.sinks") == "down"
+        assert patiently(small.value, "SELECT state FROM seamline.sinks") == "down"
 
 
 def test_a_sink_whose_commit_is_never_answered_resumes_or_says_that_it_is_down(small, receiver):
@@ -1134,7 +1132,20 @@ def test_a_sink_notices_that_its_cluster_has_gone_back_in_time(small, receiver, 
     await_running(small)
 
 
-@known_issue("a sink stays down if rows exchange the values of a unique index that isn't DEFERRABLE")
+@known_issue("a sink stays down if rows that others refer to with ON DELETE CASCADE exchange unique values")
+def test_rows_with_dependents_may_exchange_the_values_of_a_unique_index(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE)")
+    receiver.sql("CREATE TABLE remarks (id int REFERENCES report ON DELETE CASCADE)")
+    small.sql("CREATE TABLE t (id int, rank int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql("INSERT INTO remarks VALUES (1)")
+    small.sql("UPDATE t SET rank = 3 - rank")
+    time.sleep(5)
+    assert receiver.sql("TABLE remarks") == [(1,)]
+    with shows_bug():
+        assert receiver.sql("SELECT rank FROM report ORDER BY id") == [(2,), (1,)]
+
+
 def test_rows_may_exchange_the_values_of_a_unique_index(small, receiver):
     receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, note text)")
     small.sql("CREATE TABLE t (id int, rank int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
@@ -1142,12 +1153,28 @@ def test_rows_may_exchange_the_values_of_a_unique_index(small, receiver):
     small.sql("UPDATE t SET rank = 3 - rank")
     ranks, is_down = "SELECT rank FROM report ORDER BY id", "SELECT state = 'down' FROM seamline.sinks"
     until(lambda: receiver.sql(ranks) != [(1,), (2,)] or small.value(is_down), "the sink has tried")
-    with shows_bug():
-        assert receiver.sql(ranks) != [(1,), (2,)]
     assert receiver.sql(ranks) == [(2,), (1,)]
 
 
-@known_issue("a sink stays down while a deletion would cascade to a row that stays")
+@pytest.mark.parametrize("parent", ["", "REFERENCES report (rank) ON DELETE CASCADE"], ids=["referred to", "cascades"])
+def test_rows_that_no_order_of_updates_can_write_keep_their_own_columns(small, receiver, parent):
+    """All ranks are reversed, while one row goes and another comes."""
+    own = '"a note" text DEFAULT \'new\', number int GENERATED ALWAYS AS IDENTITY, twice int GENERATED ALWAYS AS (2 * rank) STORED'
+    receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, parent int {parent}, {own})")
+    small.sql("CREATE TABLE t (id int, rank int, parent int)", "INSERT INTO t SELECT n, n, 40 FROM generate_series(1, 40) n")
+    small.sql(sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.sql('UPDATE report SET "a note" = id')
+    if not parent:
+        receiver.sql("CREATE TABLE remarks (id int REFERENCES report); INSERT INTO remarks VALUES (1)")
+    added = 'SELECT id, "a note", number FROM report WHERE id < 40 ORDER BY id'
+    before = receiver.sql(added)
+    small.sql("UPDATE t SET rank = 41 - rank, id = id + id / 40")
+    await_equal(small, receiver, "(SELECT id, rank, parent FROM report) sent", "t")
+    assert receiver.sql(added) == before
+    assert receiver.sql('SELECT "a note", twice FROM report WHERE id = 41') == [("new", 2)]
+
+
 def test_a_parent_may_get_another_key_under_a_cascade(small, receiver):
     parent = "parent int REFERENCES report (code) ON DELETE CASCADE"
     receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, {parent}, note text)")
@@ -1157,6 +1184,4 @@ def test_a_parent_may_get_another_key_under_a_cascade(small, receiver):
     small.sql("UPDATE t SET id = 9 WHERE id = 1")
     ids, is_down = "SELECT id FROM report ORDER BY id", "SELECT state = 'down' FROM seamline.sinks"
     until(lambda: receiver.sql(ids) != [(1,), (2,)] or small.value(is_down), "the sink has tried")
-    with shows_bug():
-        assert receiver.sql(ids) != [(1,), (2,)]
     assert receiver.sql(ids) == [(2,), (9,)]

@@ -82,10 +82,15 @@ impl Job {
             (None, _) => tracing::info!(table = table.0, "a source is up again"),
             (Some(_), Some(_)) => {}
         }
+        self.source_writer.report(table, trouble.clone());
         if trouble.is_some() && !self.lags.lock().contains_key(&table) {
             self.report_lag(table, None, None);
         }
-        self.source_writer.report(table, trouble);
+    }
+
+    /// Why it has last [reported](Self::report) a source or a sink as down, if that still is.
+    pub fn trouble(&self, relation: RelationId) -> Option<String> {
+        self.troubles.lock().get(&relation).cloned()
     }
 
     /// Says that a source or a sink has all that there was at some time, and lacks so many `messages`. Until such a time is known,

@@ -143,6 +143,7 @@ impl Options {
             attached: None,
             late_stamps: None,
             has_old_rejects: false,
+            has_checked_columns: true,
         })
     }
 }

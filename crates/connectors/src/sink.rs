@@ -10,11 +10,13 @@ use seamline_core::access::Principal;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::rights::Rights;
+use seamline_core::source::Sink;
+use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::subscription::{ChangeFeedEvent, Retention};
 use seamline_core::{Position, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
-use crate::job::Job;
+use crate::job::{DOWN, Job, offsets};
 
 /// For how long a destination can be away, and still be sent only what it has missed.
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -41,25 +43,81 @@ pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
     id: RelationId,
     connect: impl FnOnce(Arc<Relation>, Arc<dyn Snapshot>) -> F,
 ) -> Result<()> {
-    let Some(sink) = job.source_writer.snapshot().await?.catalog().get(id).cloned() else { return Ok(()) };
+    let snapshot = job.source_writer.snapshot().await?;
+    let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
     if sink.sink.as_deref().expect("a sink").owner != job.vault.owner().await? {
         return Err(
             SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew")
         );
     }
+    let mut stored = StoredTrouble::load(job, id, snapshot).await?;
     job.report_lag(id, None, None);
-    // Before the destination is tried, so that the changes are kept while it is down.
-    let mut destination = connect(sink, retained(cluster, id).await?).await?;
+    let work = async {
+        // Before the destination is tried, so that the changes are kept while it is down.
+        let destination = connect(sink, retained(job, cluster, id).await?).await?;
+        send_commits(job, cluster, id, destination, &mut stored).await
+    };
+    let Err(error) = work.await else { return Ok(()) };
+    if error.state != SqlState::UNAVAILABLE {
+        stored.set(Some(error.message.clone())).await;
+    }
+    Err(error)
+}
+
+/// Whether a sink is down, as the cluster has it committed, so that a recovery doesn't make it look as if it were running.
+struct StoredTrouble<'a> {
+    job: &'a Job,
+    sink: RelationId,
+    reason: String,
+}
+
+impl<'a> StoredTrouble<'a> {
+    /// It also reports the stored reason, unless the job knows a newer one.
+    async fn load(job: &'a Job, sink: RelationId, snapshot: Arc<dyn Snapshot>) -> Result<Self> {
+        let stored = offsets(&*snapshot, sink).await?.remove(Sink::TROUBLE).unwrap_or_default();
+        let reason = String::from_utf8_lossy(&stored.history_token).into_owned();
+        if !reason.is_empty() && job.trouble(sink).is_none() {
+            job.report(sink, Some(&DOWN.error(&reason)));
+        }
+        Ok(Self { job, sink, reason })
+    }
+
+    /// It waits only briefly for the commit, as a sink's trouble must be reported even while nothing commits.
+    async fn set(&mut self, reason: Option<String>) {
+        let reason = reason.unwrap_or_default();
+        if reason != self.reason {
+            let offset = Offset { last: 0, history_token: reason.clone().into_bytes() };
+            let batch = Batch { writes: Vec::new(), offsets: vec![(self.sink, Sink::TROUBLE.into(), offset)] };
+            let commit = async {
+                drop(self.job.admit(batch).await?);
+                self.reason = reason;
+                self.job.settled().await
+            };
+            let _ = timeout(QUIET, commit).await;
+        }
+    }
+}
+
+async fn send_commits(
+    job: &Job,
+    cluster: &dyn Cluster,
+    id: RelationId,
+    mut destination: impl Destination,
+    stored: &mut StoredTrouble<'_>,
+) -> Result<()> {
     loop {
         destination.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.
-        let (began, snapshot) = (Instant::now(), retained(cluster, id).await?);
+        let (began, snapshot) = (Instant::now(), retained(job, cluster, id).await?);
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
         if destination.advance(&snapshot, &sink).await? {
+            stored.set(None).await;
             job.report(id, None);
             job.report_lag(id, Some(began), None);
+        } else {
+            stored.set(job.trouble(id)).await;
         }
         let epoch = snapshot.epoch();
         drop(snapshot);
@@ -87,11 +145,13 @@ pub async fn changes_since(
 }
 
 /// The latest commit, after any renewal that was due of the lease on the changes that a sink reads.
-async fn retained(cluster: &dyn Cluster, sink: RelationId) -> Result<Arc<dyn Snapshot>> {
-    let snapshot = cluster.snapshot().await?;
+///
+/// It is of the job's own generation. A worker that has been replaced would otherwise send later rows than its successor, which undoes them.
+async fn retained(job: &Job, cluster: &dyn Cluster, sink: RelationId) -> Result<Arc<dyn Snapshot>> {
+    let snapshot = job.source_writer.snapshot().await?;
     let Some((relation, _)) = snapshot.catalog().get(sink).map(|sink| input(sink)) else { return Ok(snapshot) };
     let held = snapshot.catalog().retentions().get(&relation);
     let Some(renewal) = Retention::renewal(held, RETENTION, snapshot.uptime()) else { return Ok(snapshot) };
     cluster.command(Command::Retain(relation, renewal)).await?;
-    cluster.snapshot().await
+    job.source_writer.snapshot().await
 }

@@ -46,6 +46,9 @@ pub struct Source {
     /// Those of its topic. None for a database, and until a catalog from before they were kept has been migrated.
     #[serde(default)]
     pub unread_fields: Option<UnreadFields>,
+    /// Whether those also cover the columns that were added before they were kept.
+    #[serde(default)]
+    pub has_checked_columns: bool,
 }
 
 impl Source {
@@ -78,6 +81,11 @@ pub struct UpstreamTypes {
 }
 
 impl UpstreamTypes {
+    /// Whether text outside ASCII has other bytes upstream. In `SQL_ASCII`, it has those of UTF-8.
+    pub fn has_other_bytes(&self) -> bool {
+        self.has_other_encoding && !self.counts_bytes
+    }
+
     /// Whether some function of text must fail on some characters, as upstream would give another result.
     pub fn needs_guards(&self) -> bool {
         self.has_unicode_ctype || self.has_other_encoding || self.odd_case != OddCase::default()
@@ -142,6 +150,8 @@ pub struct Sink {
 }
 
 impl Sink {
+    /// The producer whose offset has, as its history token, why the sink was last down. It is empty if the sink is running.
+    pub const TROUBLE: &str = "trouble";
     /// The option that lists the columns which identify a row.
     pub const PRIMARY_KEY: &str = "primary_key";
     /// The option that lists the columns whose values the receiver's types may change.

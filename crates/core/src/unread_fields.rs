@@ -27,6 +27,11 @@ impl UnreadFields {
         Self([(ANY.into(), columns)].into())
     }
 
+    /// How many columns the table had when it last read unknown fields, if it has read any.
+    pub fn unknown_until(&self) -> Option<usize> {
+        self.0.get(ANY).copied()
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

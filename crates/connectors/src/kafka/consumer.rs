@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 
 use super::brokers::{Brokers, Client, Offsets, Survey, TIMEOUT, connect};
 use super::decode::{Decoded, Decoder};
+use super::format::Recheck;
 use super::history_token::{self, LastReads, Mismatch};
 use super::moment::Moment;
 use super::progress::{Ends, Progress};
@@ -55,6 +56,8 @@ pub struct Consumer {
     /// Whether it is to send [`ConsumerEvent::Ends`].
     pub reports_ends: bool,
     pub offsets: LastReads,
+    /// How far the leader's wall clock is ahead of this worker's, in milliseconds.
+    pub clock_lag_ms: i64,
     pub decoder: Decoder,
     pub share: Share,
     pub events: mpsc::Sender<ConsumerEvent>,
@@ -64,7 +67,7 @@ pub struct Consumer {
 impl Consumer {
     /// Reads its partitions, behind their offsets, until nobody listens or it can't go on.
     pub fn run(self, brokers: &Brokers) -> Result<()> {
-        let Self { own, merges, reports_ends, offsets, decoder, share, events, committed } = self;
+        let Self { own, merges, reports_ends, offsets, clock_lag_ms, decoder, share, events, committed } = self;
         let ((surveyed, rounds), (batches, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
         let mut watcher = Watcher {
             brokers,
@@ -73,6 +76,7 @@ impl Consumer {
             id: None,
             broker: 0,
             checker: None,
+            recheck: Recheck::new(),
             to_tell: offsets.clone(),
             passed_on: offsets.clone(),
             doubted: offsets.clone(),
@@ -80,7 +84,7 @@ impl Consumer {
             has_ends: false,
             reports_ends,
         };
-        let progress = Progress::new(brokers, decoder.table(), offsets);
+        let progress = Progress::new(brokers, decoder.table(), offsets, clock_lag_ms);
         let reader = Reader { brokers, progress, decoder, share, batches, rounds };
         std::thread::scope(|scope| {
             let watching = scope.spawn(move || watcher.run(committed, surveyed, unconfirmed));
@@ -100,6 +104,7 @@ struct Watcher<'a> {
     broker: i32,
     /// The client that checks history tokens.
     checker: Option<Client>,
+    recheck: Recheck,
     /// The offsets that are committed, those of the last batches passed on, and those whose tokens are yet to be checked.
     to_tell: LastReads,
     passed_on: LastReads,
@@ -142,7 +147,9 @@ impl Watcher<'_> {
             while let Some(left) = next.checked_duration_since(Instant::now()) {
                 match unconfirmed.recv_timeout(left) {
                     Ok(first) => {
-                        self.pass_on(once(first).chain(unconfirmed.try_iter().take(UNCONFIRMED_BATCHES)).collect())?
+                        let left = || self.recheck.gathers_until.saturating_duration_since(Instant::now());
+                        let others = (0..UNCONFIRMED_BATCHES).map_while(|_| unconfirmed.recv_timeout(left()).ok());
+                        self.pass_on(once(first).chain(others).collect())?;
                     }
                     Err(RecvTimeoutError::Timeout) => break,
                     Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -214,6 +221,10 @@ impl Watcher<'_> {
     /// Passes batches on, once it is sure that they are of the same history as those before.
     fn pass_on(&mut self, batches: Vec<(Decoded, LastReads)>) -> Result<()> {
         self.confirm(self.brokers.id(self.broker)?)?;
+        let schemas = batches.iter().flat_map(|(decoded, _)| &decoded.schemas).collect();
+        if self.recheck.finds_change(&self.brokers.settings.serialization, schemas)? {
+            return Err(DOWN.error("the schema registry has given an id to another schema"));
+        }
         if !self.has_id() {
             let mut before = LastReads::new();
             for (&partition, position) in batches.iter().flat_map(|(_, offsets)| offsets) {

@@ -11,7 +11,7 @@ use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::format::{Effect, Expectation, Findings, History, Interpreter, NullArrays, Reason};
+use super::format::{Effect, Expectation, Findings, History, Interpreter, NullArrays, Reason, UsedSchema};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
 use super::reject::Reject;
@@ -48,6 +48,7 @@ pub struct Decoded {
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
     pub awaits_new_key: bool,
     pub repeats_deletion: bool,
+    pub schemas: Vec<UsedSchema>,
 }
 
 pub struct Decoder {
@@ -239,6 +240,7 @@ impl Decoder {
             unread_fields,
             awaits_new_key,
             repeats_deletion,
+            schemas: self.interpreter.take_used_schemas(),
         })
     }
 

@@ -110,6 +110,7 @@ pub async fn alter(
     };
     let sets_history = changes.iter().any(|(name, _)| name == "history");
     let sets_on_error = changes.iter().any(|(name, value)| name == "on_error" && value.is_some());
+    let sets_registry = changes.iter().any(|(name, _)| name == "schema_registry");
     let sets_start = changes.iter().any(|(name, _)| name == "start_at");
     let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
 
@@ -124,6 +125,7 @@ pub async fn alter(
     new.has_old_rejects &= !(sets_on_error && altered.has_option("on_error", "block"));
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
+    settings.registry_revision = if sets_registry { rand::random() } else { before.registry_revision };
     (settings.starts, settings.loss_accepted_at_ms) = (before.starts, before.loss_accepted_at_ms);
     (settings.start, settings.loss_accepted_until) = (before.start, before.loss_accepted_until);
     settings.earlier_starts.clone_from(&before.earlier_starts);

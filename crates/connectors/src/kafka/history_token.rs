@@ -71,6 +71,8 @@ pub struct LastRead {
     pub refreshes: u32,
     /// The [revision](super::settings::Settings::revision) of the options by which the partition's rejects were rejected.
     pub revision: u64,
+    /// The [registry's revision](super::settings::Settings::registry_revision) that the schemas in `events` are from.
+    pub registry_revision: u32,
     /// See [`Rejects::followed_through`](super::rejects::Rejects::followed_through).
     pub followed_through: i64,
     /// That of the change events which its reader had taken by then, from any partition.

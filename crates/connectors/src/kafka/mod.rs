@@ -11,6 +11,7 @@
 //! may have left a row out of date. It [`stop`]s if messages were removed before it read them ([`progress`]), or if it finds
 //! another topic or another history under its offsets ([`history_token`]).
 
+mod added_columns;
 mod brokers;
 mod consumer;
 mod decode;

@@ -40,6 +40,7 @@ pub struct Progress<'a> {
     /// Whether earlier sessions have stored rows whose keys may come again in any partition.
     has_merged_rows: bool,
     read: LastReads,
+    clock_lag_ms: i64,
     /// As of when the table needs nothing of the partitions that it has no offsets for: of any, and of those seen empty since.
     unread_complete_at: Option<Moment>,
     empty_at: BTreeMap<i32, Moment>,
@@ -57,7 +58,7 @@ pub struct Progress<'a> {
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(brokers: &'a Brokers, table: &Relation, read: LastReads) -> Self {
+    pub fn new(brokers: &'a Brokers, table: &Relation, read: LastReads, clock_lag_ms: i64) -> Self {
         let is_attached = table.source.as_ref().is_some_and(|source| source.attached.is_some());
         // A tombstone matters only to a row that the table has: from before its topic, or from another partition.
         let unread_complete_at = match read.values().min_by_key(|read| read.complete_at_ms) {
@@ -71,6 +72,7 @@ impl<'a> Progress<'a> {
             is_attached,
             has_merged_rows: table.merges_partitions() && !read.is_empty(),
             read,
+            clock_lag_ms,
             unread_complete_at,
             empty_at: BTreeMap::new(),
             earlier_ends: BTreeMap::new(),
@@ -238,7 +240,8 @@ impl<'a> Progress<'a> {
             && self.keeps_tombstones_until.get(&partition).is_none_or(|&until| until <= now)
         {
             let before_ms = self.read.get(&partition).and_then(|read| read.max_timestamp_ms);
-            let age = tombstones::Age { complete_at: self.complete_at(partition), before_ms, behind_ms };
+            let (complete_at, clock_lag_ms) = (self.complete_at(partition), self.clock_lag_ms);
+            let age = tombstones::Age { complete_at, before_ms, behind_ms, clock_lag_ms };
             let kept_ms = tombstones::kept_for_ms(self.brokers, partition, age, retention_ms)?;
             if kept_ms <= 0 {
                 return Err(stop::compacted_unread(&settings.producer(partition), next..end, retention_ms));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
@@ -14,6 +14,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Command, Snapshot};
 use seamline_core::source::{Source, SourceState};
 use seamline_core::source_writer::Batch;
+use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::Write;
 use seamline_core::{Epoch, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;
@@ -28,6 +29,7 @@ use super::gaps::BEHIND_GAP;
 use super::history_token::{LastRead, LastReads};
 use super::lag::LagMeter;
 use super::message::{Mark, Message};
+use super::moment::Moment;
 use super::registry::OUTAGE;
 use super::reject::{Reject, RejectsTable};
 use super::rejects::{Rejects, Retried};
@@ -36,7 +38,7 @@ use super::share::Share;
 use super::stamps::Stamps;
 use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
-use super::thread;
+use super::{added_columns, thread};
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
 /// How often a table that is being copied is compared with its topic's ends.
@@ -82,8 +84,15 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
         sleep(RETRY_AFTER).await;
         Ok(())
     };
+    let check = async {
+        while relation.failure().is_none() && session.check_added_columns().await.is_err() {
+            sleep(RETRY_AFTER).await;
+        }
+        pending().await
+    };
     tokio::select! {
         result = work => result,
+        never = check => never,
         result = session.outdated() => result.map(|()| job.report(table, None)),
     }
 }
@@ -111,8 +120,18 @@ impl Session<'_> {
         let (reports_ends, share) =
             (own(0) && !self.relation.is_ready(), Share::take(job.source_writer.largest_workers()));
         let decoder = self.decoder(&offsets)?;
-        let consumer =
-            Consumer { own, merges, reports_ends, offsets: offsets.clone(), decoder, share, events: sender, committed };
+        let clock_lag_ms = self.clock_lag_ms(&offsets).await?;
+        let consumer = Consumer {
+            own,
+            merges,
+            reports_ends,
+            offsets: offsets.clone(),
+            clock_lag_ms,
+            decoder,
+            share,
+            events: sender,
+            committed,
+        };
         let settings = self.settings.clone();
         let connect = move || Brokers::new(settings).and_then(|it| if merges { it.for_merging() } else { Ok(it) });
         let reading = thread::spawn(connect, |brokers| consumer.run(brokers))?;
@@ -157,7 +176,7 @@ impl Session<'_> {
                     }
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
-                        self.note_unread_fields(&decoded).await?;
+                        self.note_unread_fields(&decoded.unread_fields).await?;
                         let writes = rejects.writes(job, *decoded, &Retried::new()).await;
                         let admitted = async { job.admit(self.batch(writes?, &offsets, &rejects)).await }.await;
                         *obstacle = admitted.as_ref().err().filter(|error| error.is_damage()).cloned();
@@ -182,6 +201,32 @@ impl Session<'_> {
         }
     }
 
+    /// How far the leader's wall clock is ahead of this worker's, if a gap's age may have to be told by wall clocks.
+    async fn clock_lag_ms(&self, offsets: &LastReads) -> Result<i64> {
+        let now = Moment::now();
+        let is_from_elsewhere = |read: &LastRead| read.complete_at().and_then(|then| now.since(then)).is_none();
+        let is_just_attached = offsets.is_empty() && self.source.attached.is_some();
+        if !(self.settings.has_deletions() && (is_just_attached || offsets.values().any(is_from_elsewhere))) {
+            return Ok(0);
+        }
+        // The latest commit may be from before an outage.
+        drop(self.job.admit(Batch::default()).await?);
+        let lag = self.job.settled().await?.time().duration_since(SystemTime::now());
+        Ok(lag.map_or(0, |lag| lag.as_millis() as i64))
+    }
+
+    /// Finds out whether the columns that an earlier release has added lack values, and tells the catalog.
+    async fn check_added_columns(&self) -> Result<()> {
+        if self.relation.unchecked_columns().is_empty() || !self.ownership()(0) {
+            return Ok(());
+        }
+        let snapshot = self.job.source_writer.snapshot().await?;
+        let offsets = self.offsets(&*snapshot).await?;
+        let (settings, target) = (&self.settings, self.target());
+        self.note_unread_fields(&added_columns::find_unread(snapshot, target, settings, &offsets).await?).await?;
+        self.alter_source(|source| source.has_checked_columns = true).await
+    }
+
     /// Tells whether a partition is this worker's.
     fn ownership(&self) -> Box<dyn Fn(i32) -> bool + Send + Sync> {
         let (source_writer, merges) = (self.job.source_writer.clone(), self.relation.merges_partitions());
@@ -198,6 +243,9 @@ impl Session<'_> {
             if let SourceState::Bound(id) = &self.source.state {
                 read.topic_id = Some(id.clone());
             }
+            if read.registry_revision != self.settings.registry_revision {
+                read.events.schemas = Default::default();
+            }
             reads.extend(
                 partition_of(&producer).filter(|_| read.refreshes == self.source.refreshes).map(|it| (it, read)),
             );
@@ -212,6 +260,7 @@ impl Session<'_> {
             let read = LastRead {
                 refreshes: self.source.refreshes,
                 revision: self.settings.revision,
+                registry_revision: self.settings.registry_revision,
                 followed_through: rejects.followed_through,
                 ..read.clone()
             };
@@ -222,7 +271,7 @@ impl Session<'_> {
     }
 
     /// Returns once the catalog has the fields that a batch leaves unread. If the table has changed, the next session reads it again.
-    async fn note_unread_fields(&self, Decoded { unread_fields, .. }: &Decoded) -> Result<()> {
+    async fn note_unread_fields(&self, unread_fields: &UnreadFields) -> Result<()> {
         if unread_fields.is_empty() {
             return Ok(());
         }
@@ -237,10 +286,14 @@ impl Session<'_> {
     /// A decoder for what follows these offsets.
     fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
         let history = History::merged(offsets.values().map(|read| &read.events));
+        Decoder::new(self.target(), &self.settings, history, self.job.source_writer.row_sizes())
+    }
+
+    /// All columns, with the dropped ones, as the history knows them by their indices.
+    fn target(&self) -> Target {
         let mut target = Target::new(self.table, self.relation.clone());
-        // With the dropped ones, as the history knows columns by their indices.
         target.columns = (0..self.relation.columns.len()).collect();
-        Decoder::new(target, &self.settings, history, self.job.source_writer.row_sizes())
+        target
     }
 
     async fn with_decoder<T: Send + 'static>(
@@ -301,7 +354,7 @@ impl Session<'_> {
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
             let retried = Retried::from_iter(batch.iter().map(|it| (it.place, it.was_filed)));
             let decoded = self.with_decoder(offsets, |decoder| decode_again(decoder, batch)).await?;
-            self.note_unread_fields(&decoded).await?;
+            self.note_unread_fields(&decoded.unread_fields).await?;
             let writes = rejects.writes(self.job, decoded, &retried).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
         }
@@ -329,14 +382,22 @@ impl Session<'_> {
         }
     }
 
-    /// Moves the table on, unless this session is outdated. Returns once that is committed.
     async fn set_state(&self, state: SourceState) -> Result<()> {
+        self.alter_source(|source| {
+            if let Some(reason) = state.failure() {
+                tracing::warn!(table = self.table.0, "a source stops: {reason}");
+                self.job.report(self.table, None);
+            }
+            source.state = state;
+        })
+        .await
+    }
+
+    /// Changes the table's source, unless this session is outdated. Returns once that is committed.
+    async fn alter_source(&self, change: impl FnOnce(&mut Source)) -> Result<()> {
         let Some(old) = self.current(&*self.job.source_writer.snapshot().await?) else { return Ok(()) };
-        if let Some(reason) = state.failure() {
-            tracing::warn!(table = self.table.0, "a source stops: {reason}");
-            self.job.report(self.table, None);
-        }
-        let new = Box::new(Source { state, ..*old.clone() });
+        let mut new = old.clone();
+        change(&mut new);
         self.job.amend(self.table, Command::AlterSource { table: self.table, old, new, slot: None }).await
     }
 

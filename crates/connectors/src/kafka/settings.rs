@@ -56,6 +56,9 @@ pub struct Settings {
     /// Drawn anew whenever `ALTER TABLE` sets an option that says how to decode. The rejects are then decoded again.
     #[serde(default)]
     pub revision: u64,
+    /// Drawn anew whenever it sets `schema_registry`. The schemas that ids have stood for are then forgotten.
+    #[serde(default)]
+    pub registry_revision: u32,
     /// librdkafka's properties, of those few that options can set.
     properties: Vec<(String, String)>,
 }
@@ -158,6 +161,7 @@ impl Settings {
             loss_accepted_until: BTreeMap::new(),
             trusts_topic_name,
             revision: 0,
+            registry_revision: 0,
             properties,
         })
     }

@@ -20,6 +20,8 @@ pub struct Age {
     /// The highest timestamp before the gap, and that of the message behind it.
     pub before_ms: Option<i64>,
     pub behind_ms: Option<i64>,
+    /// How far the leader's wall clock is ahead of this worker's. The later of the two counts.
+    pub clock_lag_ms: i64,
 }
 
 /// For how many more milliseconds a partition surely keeps the tombstones from a gap on; or 0 or less.
@@ -33,7 +35,9 @@ pub fn kept_for_ms(brokers: &Brokers, partition: i32, age: Age, retention_ms: i6
     let start_ms = settings.start.as_ref().and_then(|start| start.time_ms());
     let since_ms = complete_at_ms.max(start_ms).max(age.before_ms).unwrap_or(0).max(settings.loss_accepted_at_ms);
     let future_ms = now.wall_ms + MAX_SKEW_MS.min(retention_ms / 4);
-    if since_ms < now.wall_ms - retention_ms / 2 || since_ms.max(age.behind_ms.unwrap_or(0)) >= future_ms {
+    if since_ms < now.wall_ms + age.clock_lag_ms - retention_ms / 2
+        || since_ms.max(age.behind_ms.unwrap_or(0)) >= future_ms
+    {
         return Ok(0);
     }
     let none = Offsets::from([(partition, u64::MAX)]);

@@ -67,6 +67,13 @@ impl Relation {
             .try_for_each(|column| self.check_not_dropped([column]).and_then(|()| self.check_filled(column)))
     }
 
+    /// The columns that an earlier release has added to a table with a topic, until its connector has compared them with that.
+    pub fn unchecked_columns(&self) -> std::ops::Range<usize> {
+        let source = self.source.as_ref().filter(|source| !source.has_checked_columns);
+        let end = source.and_then(|source| source.unread_fields.as_ref()?.unknown_until());
+        self.columns.len() - self.evolution.missing.len()..end.unwrap_or(0)
+    }
+
     /// Fails if the column at this index lacks values that the table's topic has had.
     fn check_filled(&self, column: usize) -> crate::Result<()> {
         let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
@@ -75,14 +82,19 @@ impl Relation {
         let name = &*own.name;
         let aliases = list("field_aliases").filter_map(|it| it.rsplit_once('=')).filter(|it| it.0.trim() == name);
         let mut fields = aliases.map(|it| it.1.trim()).chain([name]);
+        let is_unchecked = self.unchecked_columns().contains(&column);
         if name.is_empty()
-            || fields.all(|field| unread.first_column(field) > column)
+            || !is_unchecked && fields.all(|field| unread.first_column(field) > column)
             || list(PARTIAL_COLUMNS).chain(list("ignored_columns")).any(|accepted| accepted == name)
         {
             return Ok(());
         }
         let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
-        let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
+        let refresh = match source.attached {
+            _ if is_unchecked => " It is being compared with the topic, once after the upgrade: try again.",
+            None => " REFRESH TABLE fills it in.",
+            Some(_) => "",
+        };
         Err(crate::SqlState::NOT_READY.error(format!(
             "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
              accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",

@@ -51,8 +51,13 @@ impl<'a> Binder<'a> {
         arguments
     }
 
-    /// Text whose bytes or codes are asked for, made to fail if it has others in a followed table's encoding.
+    /// Text whose bytes are asked for, made to fail if it has others in a followed table's encoding.
     pub(super) fn guard_bytes(&mut self, text: Scalar) -> Scalar {
+        self.require_single_bytes(text, UpstreamTypes::has_other_bytes)
+    }
+
+    /// The same for its characters' codes.
+    pub(super) fn guard_codes(&mut self, text: Scalar) -> Scalar {
         self.require_single_bytes(text, |types| types.has_other_encoding)
     }
 
@@ -78,16 +83,18 @@ impl<'a> Binder<'a> {
             _ => from.is_some_and(|from| from.is_text() && from != Type::Char),
         };
         self.in_c.has_guardable_call |= is_text;
-        match is_text && self.followed.iter().any(|types| types.has_other_encoding) {
+        // A name is cut between characters.
+        let differs = |types: &UpstreamTypes| types.has_other_bytes() || types.has_other_encoding && into == Type::Name;
+        match is_text && self.followed.iter().any(|types| differs(types)) {
             true => Scalar::call(Function::Strings(guard), vec![value.settle().cast(Type::Text)], Type::Text).into(),
             false => value,
         }
     }
 
-    /// Whether `jsonb` may have its keys in another order upstream. `SQL_ASCII` has the bytes of UTF-8.
+    /// Whether `jsonb` may have its keys in another order upstream.
     pub(super) fn has_other_key_order(&mut self) -> bool {
         self.in_c.has_guardable_call = true;
-        self.followed.iter().any(|types| types.has_other_encoding && !types.counts_bytes)
+        self.followed.iter().any(|types| types.has_other_bytes())
     }
 
     /// A value that is about to be printed, listed or put in order, made to fail if it has `jsonb` whose keys may be in another order upstream.
@@ -144,7 +151,8 @@ impl<'a> Binder<'a> {
     pub(super) fn guard_encoding(&mut self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
         use Strings::*;
         let counted: &[usize] = match function {
-            Function::Strings(OctetLength | Ascii) => return vec![self.guard_bytes(arguments.remove(0))],
+            Function::Strings(OctetLength) => return vec![self.guard_bytes(arguments.remove(0))],
+            Function::Strings(Ascii) => return vec![self.guard_codes(arguments.remove(0))],
             Function::Strings(Length | Substring | Left | Right | Position | Overlay | Reverse) => &[0],
             Function::Strings(Pad { .. }) => &[0, 2],
             Function::Strings(Trim { .. }) => &[1],

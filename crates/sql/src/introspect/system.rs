@@ -15,7 +15,7 @@ use seamline_core::cluster::{
 };
 use seamline_core::expr::Selection;
 use seamline_core::rights::Rights;
-use seamline_core::source::SourceState;
+use seamline_core::source::{Sink, SourceState};
 use seamline_core::{Catalog, RelationId, Result};
 
 use super::sources::{rejected, unreadable};
@@ -183,7 +183,7 @@ impl SystemView {
             Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
             Self::Sources => sources(snapshot, &cluster.status().await?, wanted).await,
-            Self::Sinks => sinks(snapshot.catalog(), &cluster.status().await?),
+            Self::Sinks => sinks(snapshot, cluster.status().await?).await,
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
@@ -370,7 +370,13 @@ pub fn lag_seconds(lag: &Lag) -> Option<f64> {
     (lag.age < Duration::MAX).then_some(lag.age.as_secs_f64())
 }
 
-fn sinks(catalog: &Catalog, status: &Status) -> Vec<Row> {
+async fn sinks(snapshot: &dyn Snapshot, mut status: Status) -> Vec<Row> {
+    let catalog = snapshot.catalog();
+    // Just after a recovery, a sink's worker has yet to report.
+    if catalog.iter().any(|(id, it)| it.sink.is_some() && !status.lags.contains_key(&id)) {
+        let stored = stored_troubles(snapshot).await.unwrap_or_default();
+        status.sources_down.extend(stored.into_iter().filter(|(id, _)| !status.lags.contains_key(id)));
+    }
     let row = |(id, relation): (RelationId, &Arc<Relation>)| {
         let (sink, error) = (relation.sink.as_ref()?, status.sources_down.get(&id).cloned());
         let state = if error.is_some() { "down" } else { "running" };
@@ -378,6 +384,21 @@ fn sinks(catalog: &Catalog, status: &Status) -> Vec<Row> {
         Some(vec![text(&relation.name), text(&sink.connector), text(state), error, text(sink), lag])
     };
     catalog.iter().filter_map(row).collect()
+}
+
+/// The sinks that were down as of a commit, each with the reason.
+async fn stored_troubles(snapshot: &dyn Snapshot) -> Result<Vec<(RelationId, String)>> {
+    let read = Read { relation: RelationId::OFFSETS, selection: Selection::default(), columns: vec![0, 1, 3] };
+    let (mut batches, mut troubles) = (stream::select_all(snapshot.read(read).await?), Vec::new());
+    while let Some(batch) = batches.try_next().await? {
+        for (row, &sink) in batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate() {
+            let reason = batch.column(2).as_binary::<i32>().value(row);
+            if batch.column(1).as_string::<i32>().value(row) == Sink::TROUBLE && !reason.is_empty() {
+                troubles.push((RelationId(sink as u32), String::from_utf8_lossy(reason).into()));
+            }
+        }
+    }
+    Ok(troubles)
 }
 
 async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {

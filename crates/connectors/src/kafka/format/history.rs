@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::arrays::ArrayHistory;
+use super::binary::Digests;
 use super::key_changes::KeyChanges;
 use super::position::Position;
 
@@ -25,6 +26,8 @@ pub struct History {
     /// None before the first event, and in a history that an earlier release has stored.
     key_changes: Option<KeyChanges>,
     pub(super) arrays: ArrayHistory,
+    /// Those of the keys' schemas and of the values', in a binary format.
+    pub schemas: [Digests; 2],
 }
 
 impl History {
@@ -38,6 +41,7 @@ impl History {
             }
             all.record(history.latest);
             all.bound.raise_to(history.bound);
+            all.schemas.iter_mut().zip(&history.schemas).for_each(|(all, own)| all.extend(own));
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);
             history.tables.iter().for_each(|&table| all.record_table(table));

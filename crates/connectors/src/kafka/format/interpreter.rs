@@ -5,7 +5,7 @@ use seamline_sql::Target;
 use serde::{Deserialize, Serialize};
 
 use super::arrays::ArrayHistory;
-use super::binary::{self, Buffer, Schemas, Serialization};
+use super::binary::{self, Buffer, Schemas, Serialization, UsedSchema};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
@@ -102,6 +102,12 @@ impl Interpreter {
         self.parser.schemas.iter().flatten().try_for_each(Schemas::check_registry)
     }
 
+    /// See [`Schemas::take_used`].
+    pub fn take_used_schemas(&mut self) -> Vec<UsedSchema> {
+        let schemas = self.parser.schemas.iter_mut().flatten().zip(&self.events.history.schemas);
+        schemas.flat_map(|(schemas, known)| schemas.take_used(known)).collect()
+    }
+
     pub fn history(&self) -> &History {
         &self.events.history
     }
@@ -137,7 +143,7 @@ impl Interpreter {
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message, findings: &mut Findings) -> Result<Effect, Reason> {
         self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
-        let parsed = self.parser.parse(message.key, message.value, &self.events.history.arrays)?;
+        let parsed = self.parser.parse(message.key, message.value, &mut self.events.history)?;
         parsed.new_row().into_iter().for_each(|row| findings.unread_fields.clone_from(&row.unread_fields));
         let is_deletion = parsed.new_row().is_none();
         if self.watches_arrays {
@@ -188,9 +194,8 @@ impl Interpreter {
     /// Adds the deletion of the key that a rejected message is about. Returns whether it is about just one that can be told.
     pub fn identify(&mut self, rows: &mut Rows, key: Option<&[u8]>, value: Option<&[u8]>) -> bool {
         rows.push(true);
-        let mut attempt = |value| {
-            self.parser.parse(key, value, &self.events.history.arrays).map(|parsed| parsed.copy_key(rows).is_ok())
-        };
+        let mut attempt =
+            |value| self.parser.parse(key, value, &mut self.events.history).map(|parsed| parsed.copy_key(rows).is_ok());
         attempt(value).or_else(|_| attempt(None)).unwrap_or(false)
     }
 }
@@ -335,14 +340,17 @@ impl Parser {
         &'a mut self,
         key: Option<&'a [u8]>,
         value: Option<&'a [u8]>,
-        arrays: &ArrayHistory,
+        history: &mut History,
     ) -> Result<Parsed<'a>, Reason> {
+        let History { arrays, schemas: [known_keys, known_values], .. } = history;
         let Self { format, reader, schemas, buffers: [key_buffer, value_buffer], envelopes: [of_key, of_value] } = self;
         let (format, reader, [key_schemas, value_schemas]) = (*format, &*reader, schemas);
         let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
         let value = match (value_schemas, value) {
             (_, None) => None,
-            (Some(schemas), Some(value)) => not_null(schemas.decode(value, &reader.columns, value_buffer)?),
+            (Some(schemas), Some(value)) => {
+                not_null(schemas.decode(value, &reader.columns, known_values, value_buffer)?)
+            }
             (None, Some(value)) if binary::is_framed(value) => {
                 return Err(
                     "invalid JSON: it begins with a schema's id. Set the table's format and schema_registry".into()
@@ -358,9 +366,11 @@ impl Parser {
         };
         let key = match (key_schemas, key.filter(|_| format != Format::Plain)) {
             (_, None) => None,
-            (Some(schemas), Some(key)) if binary::is_framed(key) => {
-                not_null(schemas.decode(key, &reader.columns, key_buffer).map_err(|it| format!("in its key: {it}"))?)
-            }
+            (Some(schemas), Some(key)) if binary::is_framed(key) => not_null(
+                schemas
+                    .decode(key, &reader.columns, known_keys, key_buffer)
+                    .map_err(|it| format!("in its key: {it}"))?,
+            ),
             // Debezium may write keys with another converter than values. Each event has its row's key too.
             (_, Some(key)) if reader.is_debezium && !text(key).is_ok_and(json::is_key) => None,
             (_, Some(key)) => {

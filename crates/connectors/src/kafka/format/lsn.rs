@@ -2,7 +2,7 @@
 
 use seamline_core::Result;
 
-use super::binary::{Buffer, Schemas, Serialization};
+use super::binary::{Buffer, Digests, Schemas, Serialization};
 use super::columns::Columns;
 use crate::kafka::registry::subject;
 
@@ -21,7 +21,7 @@ impl LsnFinder {
     pub fn find(&mut self, event: &[u8]) -> Result<Option<u64>> {
         let Some(schemas) = &mut self.schemas else { return Ok(in_json(event)) };
         let lsn = schemas
-            .decode(event, &Columns::default(), &mut self.buffer)
+            .decode(event, &Columns::default(), &mut Digests::new(), &mut self.buffer)
             .ok()
             .and_then(|it| in_json(it.text.as_bytes()));
         schemas.check_registry().map(|()| lsn)

@@ -12,13 +12,13 @@
 mod checkpoint;
 mod define;
 mod format;
-mod ledger;
+pub(super) mod ledger;
 mod partitions;
 mod producer;
 mod round;
 mod sender;
 mod settings;
-mod topic;
+pub(super) mod topic;
 
 use std::sync::{Arc, mpsc};
 

@@ -53,6 +53,8 @@ pub struct Topic {
     /// The partitions that seemed to end too early when last asked: the offsets that each lacked, and whether those were looked for.
     short: BTreeMap<i32, (Range<u64>, bool)>,
     stopped: CancellationToken,
+    /// Whether a read ends as soon as it has all that was asked for, as it must in a topic that others keep writing.
+    pub is_busy: bool,
 }
 
 /// Fails if the sink's job has ended.
@@ -65,7 +67,12 @@ impl Topic {
         let mut config = settings.client(share::fetch_bytes());
         // An open transaction of another's would hide the sink's own messages. A jump of the offsets is noticed.
         config.set("isolation.level", "read_uncommitted").set("auto.offset.reset", "earliest");
-        Ok(Self { brokers: Brokers { client: connect(config)?, settings }, short: BTreeMap::new(), stopped })
+        Ok(Self {
+            brokers: Brokers { client: connect(config)?, settings },
+            short: BTreeMap::new(),
+            stopped,
+            is_busy: false,
+        })
     }
 
     /// Its id, if it has one, and its partitions' bounds.
@@ -133,7 +140,11 @@ impl Topic {
                 Some(Ok(message)) => {
                     reached.take(&message, &mut visit)?;
                     heard_at = Instant::now();
-                    continue;
+                    let partition = message.partition();
+                    if !self.is_busy || reached.offsets[&partition] < ranges[&partition].end {
+                        continue;
+                    }
+                    open.remove(&partition);
                 }
                 Some(Err(KafkaError::PartitionEOF(partition))) => _ = open.remove(&partition),
                 Some(Err(error)) => complaint = Some(self.brokers.down(error)),

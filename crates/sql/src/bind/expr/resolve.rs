@@ -178,7 +178,7 @@ impl Binder<'_> {
             return Ok(self.change_case(case, arguments.into_iter().next().expect("one argument"), None));
         }
         if function == Function::Strings(Strings::Chr) {
-            return Ok(self.guard_bytes(Scalar::call(function, arguments, gives)));
+            return Ok(self.guard_codes(Scalar::call(function, arguments, gives)));
         }
         if let Some(guarded) = self.guard_part(function, &arguments, gives) {
             return Ok(guarded);

@@ -8,13 +8,15 @@ mod protobuf;
 mod subject;
 mod transcript;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 
 use seamline_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use self::subject::Subject;
+pub use self::subject::{Digests, Recheck, UsedSchema};
+use self::subject::{REUSED_ID, block_on, digest};
 use self::transcript::Transcript;
 use super::columns::Columns;
 use super::connect::Schema;
@@ -69,11 +71,13 @@ pub struct Buffer {
 /// The schemas that one table has met in its keys, or in its values.
 pub struct Schemas {
     serialization: Serialization,
-    subject: Subject,
+    subject: String,
     /// Whether the values are change events.
     has_events: bool,
     cache: BTreeMap<u32, Result<Codec, Reason>>,
     cached_bytes: usize,
+    /// The ids that have decoded a message of this batch.
+    used: BTreeSet<u32>,
     outage: Option<Error>,
 }
 
@@ -84,27 +88,33 @@ pub fn is_framed(bytes: &[u8]) -> bool {
 impl Schemas {
     /// None for JSON.
     pub fn new(serialization: &Serialization, subject: String, has_events: bool) -> Option<Self> {
-        let (cache, cached_bytes, outage) = Default::default();
+        let (cache, cached_bytes, used, outage) = Default::default();
         serialization.registry().map(|_| Self {
             serialization: serialization.clone(),
-            subject: Subject::new(subject),
+            subject,
             has_events,
             cache,
             cached_bytes,
+            used,
             outage,
         })
     }
 
-    /// It blocks while it asks the registry for a new schema.
-    pub fn decode<'a>(&mut self, bytes: &[u8], columns: &Columns, buffer: &'a mut Buffer) -> Result<Part<'a>, Reason> {
+    /// It blocks while it asks the registry for a new schema, which it adds to the `known` ones.
+    pub fn decode<'a>(
+        &mut self,
+        bytes: &[u8],
+        columns: &Columns,
+        known: &mut Digests,
+        buffer: &'a mut Buffer,
+    ) -> Result<Part<'a>, Reason> {
         let Some((&[_, id @ ..], value)) = bytes.split_first_chunk::<5>().filter(|_| is_framed(bytes)) else {
             return Err("it doesn't begin with a zero and a schema's id, as a registry's serializer writes them".into());
         };
         let (id, Buffer { transcript, schema }) = (u32::from_be_bytes(id), buffer);
-        self.recheck(id);
         transcript.begin(value.len());
         let has_events = self.has_events;
-        let described = match self.codec(id).map_err(|reason| format!("schema {id}: {reason}"))? {
+        let described = match self.codec(id, known).map_err(|reason| format!("schema {id}: {reason}"))? {
             Codec::Avro(schema, described) => avro::transcribe(schema, value, transcript).map(|root| {
                 described
                     .entry(root)
@@ -113,6 +123,7 @@ impl Schemas {
             }),
             Codec::Protobuf(codec) => codec.transcribe(value, columns, transcript),
         };
+        self.used.insert(id);
         *schema = described.map_err(|reason| format!("it doesn't fit schema {id}: {reason}"))?;
         Ok(Part { text: transcript.json(), schema, fields: &transcript.fields })
     }
@@ -122,15 +133,10 @@ impl Schemas {
         self.outage.clone().map_or(Ok(()), Err)
     }
 
-    /// Forgets a schema if the registry has given its id to another. A registry that is down, or has lost it, changes nothing.
-    fn recheck(&mut self, id: u32) {
-        if self.subject.is_due(id) {
-            let (registry, kind) = self.serialization.registry_and_kind();
-            drop(self.subject.fetch(registry, id, kind));
-            if self.subject.check_unambiguous(id).is_err() {
-                self.cache.remove(&id);
-            }
-        }
+    /// The schemas that it has used since the last call.
+    pub fn take_used(&mut self, known: &Digests) -> Vec<UsedSchema> {
+        let used = take(&mut self.used).into_iter();
+        used.map(|id| UsedSchema { subject: self.subject.clone(), id, digest: known[&id] }).collect()
     }
 
     /// Forgets which schemas were missing, as the registry may get them yet.
@@ -138,12 +144,12 @@ impl Schemas {
         self.cache.retain(|_, codec| codec.is_ok());
     }
 
-    fn codec(&mut self, id: u32) -> Result<&mut Codec, Reason> {
+    fn codec(&mut self, id: u32, known: &mut Digests) -> Result<&mut Codec, Reason> {
         if !self.cache.contains_key(&id) && self.outage.is_none() {
             if self.cached_bytes > MAX_SCHEMA_BYTES {
                 (self.cache, self.cached_bytes) = Default::default();
             }
-            match self.fetch(id) {
+            match self.fetch(id, known) {
                 Ok(codec) => drop(self.cache.insert(id, codec)),
                 Err(error) => self.outage = Some(error),
             }
@@ -151,9 +157,12 @@ impl Schemas {
         self.cache.get_mut(&id).ok_or("the registry is down")?.as_mut().map_err(|reason| reason.clone())
     }
 
-    fn fetch(&mut self, id: u32) -> Result<Result<Codec, Reason>> {
+    fn fetch(&mut self, id: u32, known: &mut Digests) -> Result<Result<Codec, Reason>> {
         let (registry, kind) = self.serialization.registry_and_kind();
-        let texts = self.subject.fetch(registry, id, kind)?;
+        let texts = block_on(registry.fetch(&self.subject, id, kind))??.and_then(|texts| {
+            let own = digest(&texts);
+            if *known.entry(id).or_insert(own) == own { Ok(texts) } else { Err(REUSED_ID.into()) }
+        });
         self.cached_bytes += BYTES_PER_SCHEMA + texts.iter().flatten().map(String::len).sum::<usize>();
         Ok(match &self.serialization {
             Serialization::Json => unreachable!("JSON has no registry"),

@@ -2,70 +2,79 @@
 //!
 //! An id is unique only within one context of a registry, which the topic's subject selects, and only while the registry keeps its
 //! store. One that is set up anew gives the same ids to other schemas. Nothing in a message says which of the two it means, so
-//! such an id is refused.
+//! such an id is refused: a table commits a digest of each schema with its offsets, and has the cached ones [checked](Recheck)
+//! before it writes what they have decoded.
 
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use seamline_core::Result;
 
-use crate::kafka::format::record::Reason;
-use crate::kafka::registry::{OUTAGE, Registry};
+use super::Serialization;
+use crate::kafka::registry::OUTAGE;
 
-/// The least time before an id that is in use is looked up again.
-const MIN_RECHECK_PAUSE: Duration = Duration::from_secs(1);
-/// How many times longer than it waits for such lookups a table may decode.
-const DECODING_PER_RECHECK: u32 = 20;
+/// How long batches gather to share one check.
+const GATHER_TIME: Duration = Duration::from_millis(200);
+/// A check that fails, or takes longer than this, is followed by a pause without checks.
+const MAX_CHECK_TIME: Duration = Duration::from_millis(500);
+/// That pause, as a multiple of the check's time; and the least that it lasts.
+const PAUSE_PER_CHECK: u32 = 20;
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 
-/// A schema that the registry has given for an id.
-struct Known {
-    /// Of its texts, or none once the registry has given others too.
-    digest: Option<u64>,
-    recheck_at: Instant,
+pub const REUSED_ID: &str = "the registry has given its id to another schema; if the rejected messages were written with \
+    the new one, set the option schema_registry again";
+
+/// The [`digest`] of the first schema that each id has stood for.
+pub type Digests = BTreeMap<u32, u32>;
+
+/// It leaves out white space, which another release of a registry may print differently.
+pub fn digest(texts: &[String]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    texts.iter().flat_map(|text| text.split_whitespace()).for_each(|word| hasher.update(word.as_bytes()));
+    hasher.finalize()
 }
 
-pub struct Subject {
-    name: String,
-    known: BTreeMap<u32, Known>,
-    hasher: RandomState,
+/// Runs requests to the registry on this thread.
+pub fn block_on<T>(requests: impl Future<Output = T>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    Ok(runtime
+        .map_err(|error| OUTAGE.error(format!("the schema registry can't be asked: {error}")))?
+        .block_on(requests))
 }
 
-impl Subject {
-    pub fn new(name: String) -> Self {
-        Self { name, known: BTreeMap::new(), hasher: RandomState::new() }
+/// A schema that has decoded some of a batch's messages.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct UsedSchema {
+    pub(super) subject: String,
+    pub(super) id: u32,
+    pub(super) digest: u32,
+}
+
+/// Asks the registry whether ids still stand for the schemas that were used. One that is down, or has lost them, changes nothing.
+pub struct Recheck {
+    /// Until when batches should wait for others.
+    pub gathers_until: Instant,
+    paused_until: Instant,
+}
+
+impl Recheck {
+    pub fn new() -> Self {
+        Self { gathers_until: Instant::now(), paused_until: Instant::now() }
     }
 
-    /// Whether it is time to see if an id still stands for the same schema.
-    pub fn is_due(&self, id: u32) -> bool {
-        self.known.get(&id).is_some_and(|known| known.recheck_at <= Instant::now())
-    }
-
-    /// Like [`Registry::fetch`], but it blocks, and refuses an id that has stood for two schemas.
-    pub fn fetch(&mut self, registry: &Registry, id: u32, kind: &str) -> Result<Result<Vec<String>, Reason>> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(|error| OUTAGE.error(format!("the schema registry can't be asked: {error}")))?;
+    /// Whether the batches must be decoded again. It blocks.
+    pub fn finds_change(&mut self, serialization: &Serialization, used: BTreeSet<&UsedSchema>) -> Result<bool> {
         let began = Instant::now();
-        let answer = runtime.block_on(registry.fetch(&self.name, id, kind));
-        let pause = began.elapsed() * DECODING_PER_RECHECK * self.known.len() as u32;
-        let recheck_at = Instant::now() + pause.max(MIN_RECHECK_PAUSE);
-        if let Ok(Ok(texts)) = &answer {
-            let digest = Some(self.hasher.hash_one(texts));
-            let known = self.known.entry(id).or_insert(Known { digest, recheck_at });
-            known.digest = digest.filter(|_| known.digest == digest);
+        if used.is_empty() || began < self.paused_until {
+            return Ok(false);
         }
-        self.known.entry(id).and_modify(|known| known.recheck_at = recheck_at);
-        self.check_unambiguous(id).map_or_else(|reason| Ok(Err(reason)), |()| answer)
-    }
-
-    pub fn check_unambiguous(&self, id: u32) -> Result<(), Reason> {
-        match self.known.get(&id) {
-            Some(Known { digest: None, .. }) => {
-                Err("the registry has given its id to another schema; if the rejected \
-                messages were written with the new one, set the option schema_registry again"
-                    .into())
-            }
-            _ => Ok(()),
+        let (registry, kind) = serialization.registry_and_kind();
+        let answers = block_on(join_all(used.iter().map(|it| registry.fetch(&it.subject, it.id, kind))))?;
+        self.gathers_until = began + GATHER_TIME;
+        if answers.iter().any(Result::is_err) || began.elapsed() > MAX_CHECK_TIME {
+            self.paused_until = Instant::now() + (began.elapsed() * PAUSE_PER_CHECK).max(MIN_PAUSE);
         }
+        Ok(used.iter().zip(answers).any(|(it, answer)| matches!(answer, Ok(Ok(texts)) if digest(&texts) != it.digest)))
     }
 }

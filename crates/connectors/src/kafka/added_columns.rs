@@ -1,0 +1,128 @@
+//! Checks the columns that were added to a table before its [unread fields](seamline_core::unread_fields) were kept.
+//!
+//! Such a column is right if it came before its field did, or if the table was refreshed since. Nothing recorded either. So the topic
+//! is read once more, up to the table's offsets, and its values are matched with the stored rows: by key, or else by the columns that
+//! the table was created with.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, RecordBatch};
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::Result;
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::Selection;
+use seamline_core::unread_fields::UnreadFields;
+use seamline_core::write::RowSizes;
+use seamline_sql::Target;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::decode::{Decoded, Decoder};
+use super::format::History;
+use super::history_token::LastReads;
+use super::message::Message;
+use super::row_key::row_keys;
+use super::settings::Settings;
+use super::sink::ledger::{Entry, Hash, Ledger, hash};
+use super::sink::topic::{Found, Ranges, Topic};
+use super::thread;
+
+/// The bytes of messages that are decoded at once.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// One column of the rows that have one key.
+#[derive(Default)]
+struct Tally {
+    /// How many more values the topic has than the table.
+    surplus: i64,
+    /// In a keyed table, the partition whose last message of this key has given a value.
+    partition: Option<i32>,
+    /// The column, once a stored row has been found to be NULL there.
+    null_in: Option<usize>,
+}
+
+impl Entry for Tally {}
+
+/// The [unchecked columns](seamline_core::catalog::Relation::unchecked_columns) that are NULL in the snapshot where the topic has a
+/// value before the snapshot's `offsets`.
+pub async fn find_unread(
+    snapshot: Arc<dyn Snapshot>,
+    target: Target,
+    settings: &Settings,
+    offsets: &LastReads,
+) -> Result<UnreadFields> {
+    let start = |partition| settings.start.as_ref().and_then(|it| it.offsets.get(partition)).copied().unwrap_or(0);
+    let mut ranges = Ranges::from_iter(offsets.iter().map(|(partition, it)| (*partition, start(partition)..it.next())));
+    let (runtime, stopped, settings) = (Handle::current(), CancellationToken::new(), settings.clone());
+    let _stop = stopped.clone().drop_guard();
+    let compare = move |topic: &mut Topic| {
+        topic.is_busy = true;
+        for (partition, first) in topic.brokers.bounds()?.starts {
+            ranges.entry(partition).and_modify(|range| range.start = range.start.max(first));
+        }
+        let (mut ledger, mut unread, columns) = (Ledger::new(), UnreadFields::default(), &target.relation.columns);
+        loop {
+            count_messages(topic, &ranges, &target, &mut ledger)?;
+            runtime.block_on(count_rows(&*snapshot, &target, &mut ledger))?;
+            for column in ledger.entries.values().filter(|it| it.surplus > 0).filter_map(|it| it.null_in) {
+                unread.insert(&columns[column].name, column, columns.len());
+            }
+            if !ledger.next_slice() {
+                return Ok(unread);
+            }
+        }
+    };
+    thread::spawn(move || Topic::new(settings, stopped), compare)?.await
+}
+
+fn count_messages(topic: &Topic, ranges: &Ranges, target: &Target, ledger: &mut Ledger<Tally>) -> Result<()> {
+    let mut decoder = Decoder::new(target.clone(), &topic.brokers.settings, History::default(), RowSizes::default())?;
+    let mut count = |Decoded { replay, stamps, .. }| {
+        each_cell(target, &replay.put.rows, |cell, row, column| {
+            let has_value =
+                replay.put.rows.column(column).is_valid(row) || replay.unchanged.binary_search(&(row, column)).is_ok();
+            let tally = if has_value { ledger.entry(cell, Tally::default) } else { ledger.entries.get_mut(&cell) };
+            let (Some(tally), (partition, _)) = (tally, stamps[row].place) else { return };
+            let replaces = tally.partition.take_if(|earlier| *earlier == partition).is_some();
+            tally.surplus += i64::from(has_value) - i64::from(replaces);
+            if has_value && !target.key().is_empty() {
+                tally.partition = Some(partition);
+            }
+        })
+    };
+    topic.read(ranges, |Found { partition, offset, key, value, .. }| {
+        if offset < ranges[&partition].end {
+            decoder.take(Message { partition, offset, key, value, ..Message::default() });
+        }
+        if decoder.bytes() < BATCH_BYTES { Ok(()) } else { count(decoder.finish()?) }
+    })?;
+    count(decoder.finish()?)
+}
+
+async fn count_rows(snapshot: &dyn Snapshot, target: &Target, ledger: &mut Ledger<Tally>) -> Result<()> {
+    let read = Read { relation: target.table, selection: Selection::default(), columns: target.columns.clone() };
+    let mut batches = stream::iter(snapshot.read_unchecked(read).await?).flatten();
+    while let Some(rows) = batches.try_next().await? {
+        each_cell(target, &rows, |cell, row, column| match ledger.entries.get_mut(&cell) {
+            Some(tally) if rows.column(column).is_null(row) => tally.null_in = Some(column),
+            Some(tally) => tally.surplus -= 1,
+            None => {}
+        })?;
+    }
+    Ok(())
+}
+
+/// Visits each unchecked column of each row, with the hash that its [`Tally`] goes by.
+fn each_cell(target: &Target, rows: &RecordBatch, mut visit: impl FnMut(Hash, usize, usize)) -> Result<()> {
+    let (table, mut key) = (&target.relation, target.key().to_vec());
+    if key.is_empty() {
+        key.extend(table.visible().into_iter().filter(|&column| !table.was_added(column)));
+    }
+    let keys = (!key.is_empty()).then(|| row_keys(rows.columns(), &key)).transpose()?;
+    for column in table.unchecked_columns() {
+        for row in 0..rows.num_rows() {
+            visit(keys.as_ref().map_or(0, |keys| hash(keys.row(row).data())) ^ column as Hash, row, column);
+        }
+    }
+    Ok(())
+}

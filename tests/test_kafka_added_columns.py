@@ -1,0 +1,40 @@
+"""Columns that an earlier release has added to a Kafka table are compared with its topic after the upgrade."""
+
+import psycopg
+import pytest
+
+from harness import patiently, until
+from harness.kafka import Topic
+from harness.releases import previous_release
+
+
+def verdict(cluster, query):
+    """The rows of a query, or its error, once the comparison has ended."""
+
+    def attempt():
+        try:
+            return [patiently(cluster.sql, query)]
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            return "being compared" not in str(error) and [str(error)]
+
+    return until(attempt, "the columns have been compared")[0]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_only_a_column_that_lacks_values_of_its_topic_fails_after_an_upgrade(launch, mock, key):
+    """`filled` came before a refresh, `timely` before its field, and `late` behind its field."""
+    with previous_release():
+        topic = Topic(cluster := launch(workers=2), mock)
+        topic.follow(f"id int {key}")
+        topic.send({"id": 1, "filled": 1, "late": 1}, {"id": 2})
+        cluster.sql("ALTER TABLE t ADD filled int", "REFRESH TABLE t", "ALTER TABLE t ADD timely int, ADD late int")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(filled) AS a, max(timely) AS b FROM t")
+        topic.send({"id": 3, "timely": 3, "late": 3}, {"id": 3}, {"id": 4, "timely": 4}, partition=1)
+        cluster.kill()
+    cluster.start()
+    for _ in range(2):
+        assert "REFRESH TABLE fills it in" in verdict(cluster, "SELECT late FROM t")
+        assert verdict(cluster, "SELECT * FROM v") == [(1, 4)]
+        topic.restart()
+    patiently(cluster.sql, "REFRESH TABLE t")
+    assert cluster.value("SELECT late FROM t WHERE id = 1") == 1
