@@ -508,7 +508,8 @@ def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluste
             agree(cluster, upstream, query + "'éb'")
     if unlike:
         with refused("0A000", "in the encoding of a followed table"):
-            cluster.sql("WITH first AS (SELECT md5('é') AS hash) SELECT hash FROM first, t")
+            function = "ascii" if encoding == "SQL_ASCII" else "md5"
+            cluster.sql(f"WITH first AS (SELECT {function}('é') AS hash) SELECT hash FROM first, t")
 
 
 def test_text_in_sql_ascii_has_the_same_bytes_here(cluster, upstream):

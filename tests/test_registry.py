@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
-from harness import refused, until
+from harness import known_issue, refused, shows_bug, until
 from harness.kafka import await_offsets
 from harness.registry import Handler, Registry
 
@@ -161,3 +161,15 @@ def test_a_reused_id_is_noticed_with_the_very_next_message(cluster, mock, regist
     mock.send("t", [message])
     await_offsets(cluster, {"t/0": 2})
     assert (2,) in cluster.sql("SELECT source_offset FROM t_rejected")
+
+
+@known_issue("a known schema is trusted while the registry can't be asked")
+def test_an_id_that_is_reused_while_the_registry_cannot_be_asked_misreads_no_message(cluster, mock, registry, read):
+    old, new, message = FORMATS["avro"]
+    registry.register(old, "t-value")
+    read("avro", message, on_error="skip")
+    registry.entries[0], registry.failure = new, 503
+    mock.send("t", [message])
+    await_offsets(cluster, {"t/0": 1})
+    with shows_bug():
+        assert cluster.sql("SELECT * FROM t") != [(7, 50)] * 2

@@ -12,6 +12,8 @@ import urllib.request
 from pathlib import Path
 from xml.etree import ElementTree
 
+import psycopg
+
 from harness import Cluster, seamline, until
 from harness.bucket import Bucket
 from test_subscribe import Subscriber
@@ -28,8 +30,12 @@ def fill(cluster, world):
         joins = "never" if name.startswith("partitioned_") else "auto"
         cluster.sql(f"SET broadcast_joins = {joins}", f"CREATE MATERIALIZED VIEW {name} AS {query}")
     send_batches(cluster, [1, 2, 3])
+    create = "CREATE TABLE from_kafka (n int) "
+    try:
+        cluster.sql(create + world.broker.source(TOPIC, brokers=world.brokers, on_error="skip"))
+    except psycopg.errors.InvalidParameterValue:  # The first release has no such option, and always skips.
+        cluster.sql(create + world.broker.source(TOPIC, brokers=world.brokers))
     cluster.sql(
-        f"CREATE TABLE from_kafka (n int) {world.broker.source(TOPIC, brokers=world.brokers, on_error='skip')}",
         f"CREATE TABLE from_postgres {world.database.source('followed')}",
         f"CREATE SINK to_postgres FROM sales.totals {world.database.source('totals', primary_key='customer')}",
     )

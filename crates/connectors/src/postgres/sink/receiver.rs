@@ -195,7 +195,13 @@ impl<'a> Receiver<'a> {
                 return Err(error);
             }
         } else if rows > 0 {
+            let may_reinsert =
+                sent.has_deletions && self.statements.reinsertion.is_some() && self.self_references.is_empty();
+            if may_reinsert {
+                self.link.query("SAVEPOINT unwritten").await?;
+            }
             match self.write(sent.has_deletions).await? {
+                Err(_) if may_reinsert && self.reinsert(false, checksum).await? => {}
                 Err(violation) => {
                     return match self.refusal.as_ref().filter(|it| Instant::now() < it.until) {
                         Some(refusal) => Err(refusal.reason.clone()),
@@ -221,26 +227,29 @@ impl<'a> Receiver<'a> {
 
     /// Given all rows, brings the table to them and their checksum.
     async fn write_all(&mut self, checksum: i128) -> Result<()> {
-        self.link.query("SAVEPOINT all_rows").await?;
+        self.link.query("SAVEPOINT unwritten").await?;
         let Err(obstacle) = self.write_in_rounds(checksum).await? else { return Ok(()) };
-        if self.reinsert().await? && self.audit().await? == checksum { Ok(()) } else { Err(obstacle) }
+        if self.reinsert(true, checksum).await? { Ok(()) } else { Err(obstacle) }
     }
 
-    /// Undoes the rounds, and makes a [`Reinsertion`] instead, if that loses nothing. Returns whether it has.
-    async fn reinsert(&mut self) -> Result<bool> {
+    /// Undoes the writes, and makes a [`Reinsertion`] instead, if that loses nothing. Returns whether that has led to the `checksum`.
+    async fn reinsert(&mut self, has_all_rows: bool, checksum: i128) -> Result<bool> {
         let Some(Reinsertion { of_changes, of_all }) = self.statements.reinsertion.clone() else { return Ok(false) };
         let side_effects = statements::side_effects(&self.link.settings.table);
-        if !self.link.query(&format!("ROLLBACK TO all_rows; {side_effects}")).await?.is_empty() {
+        if !self.link.query(&format!("ROLLBACK TO unwritten; {side_effects}")).await?.is_empty() {
             return Ok(false);
         }
         self.expected_writes = None;
-        let write =
-            if self.self_references.is_empty() { self.statements.make_way.clone() + &of_changes } else { of_all };
+        let write = match has_all_rows {
+            false => of_changes,
+            true if self.self_references.is_empty() => self.statements.make_way.clone() + &of_changes,
+            true => of_all,
+        };
         match self.link.query(&write).await {
             Err(error) if is_verdict(&error) => Ok(false),
             Err(error) => Err(error),
             // Only now does a lock keep new ones out.
-            Ok(_) => Ok(self.link.query(&side_effects).await?.is_empty()),
+            Ok(_) => Ok(self.link.query(&side_effects).await?.is_empty() && self.audit().await? == checksum),
         }
     }
 

@@ -82,7 +82,7 @@ pub struct CascadeCheck {
 /// [`side_effects`].
 #[derive(Clone)]
 pub struct Reinsertion {
-    /// For just the rows that differ, after [`Statements::make_way`].
+    /// For just the rows that change.
     pub of_changes: String,
     /// For all rows, as a cascade within the table may take any.
     pub of_all: String,

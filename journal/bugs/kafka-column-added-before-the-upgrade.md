@@ -1,0 +1,13 @@
+# A column that was added before the upgrade stayed NULL where the topic had values
+
+- **Showed as.** NULL in older rows, with no error.
+- **Found by.** A model that read the project's own documents.
+- **Cause.** Earlier releases recorded neither unread fields nor when a column came.
+- **Fix.** Such columns give `55000` until one worker has read the topic again, and matched its values with the stored rows
+  (`kafka/added_columns.rs`). Those that lack one then fail as any such column does. To fail them all was not built: it would block every column that
+  was added in time, or filled by a refresh.
+- **Also checked.** Tables with and without a key; a value that a later message removes; a restart after the check. A value that the topic no longer
+  has leaves no trace, and no refresh could bring it back, so its NULL stays readable.
+- **Cost.** One more read of the topic and the table, and further ones if the keys exceed an eighth of `--memory`. Meanwhile those columns and their
+  views are unreadable.
+- **Tests.** `test_only_a_column_that_lacks_values_of_its_topic_fails_after_an_upgrade`.

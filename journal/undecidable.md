@@ -1,0 +1,47 @@
+# What a connector can't know
+
+Some wrong answers come from another system. For each we looked for a right answer, and then for an error. Neither is possible if an ordinary, sound history shows the connector the very same bytes:
+the error would refuse that history too. This lists those pairs, and the cases that we gave up for a lesser reason.
+
+## The same bytes
+
+| the false history | the sound one that looks the same | what prevents it |
+| --- | --- | --- |
+| Debezium skips a `TRUNCATE` | nothing happened upstream | `skipped.operations=none` |
+| It sends a month as 30.4375 days | an interval of just so many microseconds | `interval.handling.mode=string` |
+| It sends NULL for `NaN`; or for `Infinity`, or the elements of an array of several dimensions | those values are NULL | `decimal.handling.mode=string`; nothing |
+| It sends nothing for `ADD COLUMN ... DEFAULT` | the column was added, and then got its default | a new snapshot |
+| Without schemas, it sends a default for NULL, [and two more](debezium.md#what-stays-silent) | the row has that value | schemas, and `replace.null.with.default=false` |
+| A broker's disk [damages a batch's offset](bugs/kafka-batch-unchecked.md) | the batch lies there, behind a gap | a file system with checksums |
+| A topic is restored, and [trimmed to the table's offset](bugs/kafka-history-behind-a-deleted-message.md) | a quiet topic whose messages have expired | `REFRESH TABLE` after a restore |
+| A restored topic's differing messages are compacted away | the original's were | the same |
+| A registry that can't be reached has reused an id | it is merely down | restoring it with its ids |
+
+A restored topic may still have a differing message before the table's offset, though compaction has removed the last one. Reading the topic again would show that. It was not built,
+as compaction removes the last message in ordinary use too, and each recovery could then cost a whole read.
+
+Another client's write to a sink's table is visible from its own commit on, before any other connection can learn of it. Only the receiver can prevent that, by its privileges.
+
+## A partition's row filter
+
+On PostgreSQL 15 we added a partition to a publication with a row filter, and dropped it from there again. All 64 tables of `pg_catalog` had the same rows before and after, with the same `xmin`, `xmax`, `cmin` and `ctid`.
+The log doesn't send the filtered rows, nor those two transactions. What is left is the statistics' count of deletions from `pg_publication_rel`. It covers every publication, and a crash resets it.
+So going by it would make all partitioned tables unreadable for a second copy after each crash upstream, and whenever anyone stops following any table.
+
+## A partition that comes and goes within one check
+
+[A boundary](partition-boundaries.md) is wrong if a partition is attached and detached between two statements of one request. An `ACCESS SHARE` lock on the parent for that request would keep the second out.
+We tried such requests at a boundary's highest rate, beside a migration that takes its lock with `NOWAIT`. It failed 6 times in 3,000. A follower must not fail migrations, and the race has never been seen, so the lock was dropped.
+
+## Clocks that are all behind
+
+After every machine has rebooted, nothing but wall clocks tells how long the cluster was away: Kafka gives a consumer no time of its own. A minute's outage, and a week's under clocks that are a week behind, give the same readings.
+To stop at every gap there would stop tables after each reboot during a first copy, and nearly every table that is attached. For a table whose topic is complete, reading that again would show which keys are gone. That was not built.
+
+## Two limits of sinks
+
+If a parent's key changes together with its child, neither table can go first, so their sinks would need one transaction. Each has its own connection, locks and position, perhaps on different workers. Joining them was not built.
+Writing in steps would show rows of no epoch, and switching the checks off takes a superuser.
+
+PostgreSQL has one search path for tables, functions and operators. So a trigger can't find its tables in a schema without also finding a stranger's overloads there.
+Temporary views of those tables would be found alone, but would keep their owners from altering or dropping them while the sink is connected. That was not built either.
