@@ -36,3 +36,43 @@ def test_a_guarded_expression_of_the_clock_fails_no_view(launch, tmp_path, relea
         for number, test in enumerate(TESTS):
             answer = outcome(connection, f"SELECT * FROM v{number}")
             assert answer.sqlstate is None and len(answer.rows) == 2, test
+
+
+BOUNDS = [
+    "to_char(now(), 'YYYY-MM-01')::date",
+    "to_timestamp(to_char(now(), 'YYYY-MM-DD HH24:MI:SS'), 'YYYY-MM-DD HH24:MI:SS')",
+    "greatest(make_date(extract(year FROM now())::int, 1, 1), now() - interval '90 days')",
+    "now() - ((extract(dow FROM now())::int + 6) % 7 || ' days')::interval",
+]
+PLACES = [
+    "SELECT k FROM t WHERE d >= {0}",
+    "SELECT k FROM t WHERE k = 9 OR d >= {0}",
+    "SELECT k FROM t WHERE k = 9 OR d >= (SELECT {0})",
+    "SELECT k FROM t WHERE d >= {0} AND d < {0} + interval '9 years'",
+    "SELECT k + 0 * extract(year FROM current_date)::int FROM t WHERE k = 9 OR d >= {0}",
+    "SELECT max(CASE WHEN k > 0 AND d >= {0} THEN k END) FROM t",
+    "SELECT max(k) FILTER (WHERE k = 9 OR d >= {0}) FROM t",
+    "SELECT k FROM t GROUP BY k HAVING k = 9 OR max(d) >= {0}",
+    "SELECT t.k FROM t JOIN t u ON t.k = u.k AND (t.k = 9 OR u.d >= {0})",
+    "SELECT max(u.k) FROM t LEFT JOIN t u ON t.k = u.k AND u.d >= {0}",
+    "SELECT max(u.k + 0 * t.k) FROM t FULL JOIN t u ON t.k = u.k AND u.d >= {0}",
+    "SELECT k FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.k AND u.d >= {0})",
+    "SELECT k FROM t WHERE k = 9 OR EXISTS (SELECT 1 FROM t u WHERE u.k = t.k AND u.d >= {0})",
+    "SELECT k FROM t WHERE k = 9 OR k IN (SELECT k FROM t WHERE d >= {0})",
+    "SELECT max(CASE WHEN k > 0 THEN (SELECT max(k) FROM t WHERE d >= {0}) END) FROM t",
+]
+
+
+@pytest.mark.parametrize("bound", BOUNDS, ids=["cast", "template", "fields", "interval"])
+def test_a_bound_that_needs_a_guard_works_wherever_another_does(launch, bound):
+    cluster = launch(workers=1)
+    cluster.sql(
+        "CREATE TABLE t AS SELECT k, now() + (3 - 2 * k) * interval '2 years' AS d FROM generate_series(1, 2) k"
+    )
+    amiss = []
+    with cluster.connect() as connection:
+        for number, place in enumerate(PLACES):
+            made = outcome(connection, f"CREATE MATERIALIZED VIEW v{number} (k) AS {place.format(bound)}")
+            if made.sqlstate or connection.execute(f"SELECT k FROM v{number}").fetchall() != [(1,)]:
+                amiss.append((place, made.message))
+    assert not amiss, "\n".join(map(str, amiss))

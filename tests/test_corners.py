@@ -216,4 +216,4 @@ def test_read_only_ends_with_its_savepoint(cluster, oracle):
 @pytest.mark.parametrize("lock", ["UPDATE", "SHARE", "NO KEY UPDATE", "KEY SHARE"])
 def test_every_kind_of_row_lock_is_refused_as_not_built(cluster, lock):
     with cluster.connect() as connection:
-        assert outcome(connection, f"SELECT 1 FOR {lock}").sqlstate == "0A000"
+        assert outcome(connection, f"SELECT 1 FROM pg_class FOR {lock}").sqlstate == "0A000"

@@ -5,8 +5,8 @@
 
 use recursive::recursive;
 
-use super::{Rel, Source};
-use crate::scalar::{Arithmetic, Calendar, Function, Local, Math, Node, Scalar, Templates, Var};
+use super::{Aggregate, Rel, Source};
+use crate::scalar::{Arithmetic, Calendar, Fold, Function, Ids, Local, Math, Node, Scalar, Templates, Var};
 use crate::value::Type;
 
 /// Times that are not far off. Their fields are as small, and as large, as fields get.
@@ -16,12 +16,24 @@ impl Rel {
     /// Whether it reads only the clock, and computes its columns at any time.
     pub(super) fn works_at_any_time(&self) -> bool {
         let works = |(_, value): &(Var, Scalar)| !value.columns().is_empty() || value.constant().is_ok();
-        TRIALS.iter().all(|time| self.at(time).is_some_and(|columns| columns.iter().all(works)))
+        let at = |time: &&str| self.at(&Scalar::literal(Type::Text, *time).cast(Type::TimestampTz));
+        TRIALS.iter().all(|time| at(time).is_some_and(|columns| columns.iter().all(works)))
             && self.scalars().into_iter().all(can_only_overflow)
     }
 
+    /// If it reads only the clock, the same row from an aggregate of that. A guard may be joined to this, but not to the clock itself.
+    pub(super) fn with_joinable_clock(self, ids: &mut Ids) -> Self {
+        if !self.reads_only_clock() {
+            return self;
+        }
+        let [exact, now] = [(); 2].map(|()| ids.var(Type::TimestampTz));
+        let latest = Aggregate::of(Fold::Max, vec![exact.into()]);
+        let clock = Self::Scan(Source::Clock, vec![(exact, 0)]).aggregate(Vec::new(), vec![(now, latest)]);
+        clock.project(self.at(&now.into()).expect("it reads only the clock"))
+    }
+
     /// If it reads only the clock, its columns at this time.
-    fn at(&self, time: &str) -> Option<Vec<(Var, Scalar)>> {
+    fn at(&self, time: &Scalar) -> Option<Vec<(Var, Scalar)>> {
         match self {
             Self::Project(input, columns) => {
                 let (known, mut columns) = (input.at(time)?, columns.clone());
@@ -29,7 +41,7 @@ impl Rel {
                 Some(columns)
             }
             Self::Scan(Source::Clock, columns) => {
-                Some(columns.iter().map(|&(var, _)| (var, Scalar::literal(Type::Text, time).cast(var.ty))).collect())
+                Some(columns.iter().map(|&(var, _)| (var, time.clone().cast(var.ty))).collect())
             }
             _ => None,
         }

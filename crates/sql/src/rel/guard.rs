@@ -159,6 +159,7 @@ impl Rel {
         if !self.can_fail() || self.is_volatile() || outer.is_volatile() {
             return Ok(self);
         } else if self.free().is_disjoint(&outer.ids()) {
+            self = self.with_joinable_clock(ids);
             let (is_open, columns) = (ids.define(Scalar::boolean(true)), keep(self.columns()));
             self.depend_on(is_open.0, outer, ids)?;
             return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), ids)?.0.project(columns));
