@@ -110,7 +110,7 @@ pub enum Event {
     /// Whether the store is so short of room that it keeps a reserve.
     Reserve(bool),
     /// What is amiss in the leader's own requests to the store and the log, if anything.
-    Symptom(Option<String>),
+    Symptom(Option<message::Suspicion>),
     /// The log has taken an [`Action::Raise`].
     Raised,
     /// The log has taken an [`Action::Publish`].

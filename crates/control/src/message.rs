@@ -72,6 +72,8 @@ pub enum ToLeader {
     Drain,
     /// How far it has the partitions of a [`FromLeader::Warm`] in its cache. It says so after each fetch that shows anything.
     Warmed(Ticket, Warmth),
+    /// It would take seconds to fetch what it lacks of the partitions of a [`FromLeader::SecondHome`].
+    SecondHomeIsCold,
 }
 
 /// What a worker has measured of its own speed.
@@ -292,6 +294,14 @@ impl Start {
     /// Its members' names.
     pub fn names(&self) -> Vec<&str> {
         self.workers.iter().map(|(name, _)| name.as_str()).collect()
+    }
+
+    /// Whether any partition has another owner than in the commit.
+    pub(crate) fn moves_partitions(&self) -> bool {
+        self.commit.as_ref().is_some_and(|Commit { members, ownership, .. }| {
+            let mut partitions = (0..).take(ownership.partition_count());
+            partitions.any(|it| members[ownership.owner(it)].name != self.workers[self.ownership.owner(it)].0)
+        })
     }
 
     /// The epoch before the generation's first.

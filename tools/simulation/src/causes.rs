@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::audit::placement::has_even_shares;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
@@ -15,7 +16,7 @@ use crate::world::{Ailment, Service};
 const LASTING: Duration = Duration::from_secs(3);
 /// Workers probe the bucket this often, and so may miss a shorter respite.
 const PROBE_GAP: Duration = Duration::from_secs(1);
-/// An epoch that has taken about this long is given up, if a drop waits behind it.
+/// An epoch that has taken about this long, outside any outage of the bucket, is given up, if a drop waits behind it.
 const HUNG: Duration = Duration::from_millis(14_500);
 /// How long after its cause a takeover or a recovery may come.
 const AFTERMATH: Duration = Duration::from_secs(6);
@@ -36,12 +37,21 @@ pub struct Causes {
     /// Whether a recovery for that is still to come, and how many have come.
     owes_drop_a_recovery: bool,
     recoveries_for_drops: u64,
+    /// When each worker's bucket was last slow, and until when one that alone has had a slow one may lose weight.
+    slowed: Spells,
+    may_shed_until: Duration,
+    /// How many recoveries have taken partitions from such a straggler, and how many have moved them either way.
+    sheddings: u64,
+    recoveries_for_weights: u64,
+    /// When all workers had last been without the bucket for long enough to have said so.
+    down_for_all_at: Duration,
     /// When the bucket last ailed for any node.
     ailed_at: Duration,
     /// When each node's requests to the bucket last could fail.
     failing: Spells,
     replaceable_until: BTreeMap<Name, Duration>,
     leader: Option<Name>,
+    has_leader_committed: bool,
     takeovers: u64,
 }
 
@@ -51,7 +61,8 @@ impl Causes {
         self.check_takeovers(cluster);
     }
 
-    /// A stranded worker is left out once, and taken back once. An epoch that holds up a drop is given up once.
+    /// A stranded worker is left out once, and taken back once. An epoch that holds up a drop is given up once. A worker whose
+    /// bucket alone is slow may shed partitions, and get them back.
     fn check_recoveries(&mut self, cluster: &Cluster) {
         let workers = cluster.workers();
         let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
@@ -84,15 +95,36 @@ impl Causes {
         let is_return_timely = clock::now() < self.ailed_at + AFTERMATH;
         assert!(!is_any_out || is_returning || is_return_timely, "a stranded worker is still out");
 
+        if self
+            .lacking
+            .values()
+            .filter(|spell| spell.end == clock::now() && spell.end >= spell.start + 2 * LASTING)
+            .count()
+            == workers.len()
+        {
+            self.down_for_all_at = clock::now();
+        }
         let ended_at = cluster.world.audit().last_epoch_ended_at();
-        let has_hung = clock::now() >= ended_at + HUNG && clock::now() < self.ailed_at + PROBE_GAP;
+        let has_hung =
+            clock::now() >= ended_at.max(self.down_for_all_at) + HUNG && clock::now() < self.ailed_at + PROBE_GAP;
         if has_hung && cluster.world.audit().ledger.drops_awaited > 0 {
             self.owes_drop_a_recovery |= self.hung_since.replace(ended_at) != Some(ended_at);
         }
         self.owes_drop_a_recovery &= is_return_timely;
 
-        let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops;
-        if self.recoveries < recoveries && std::mem::take(&mut self.owes_drop_a_recovery) {
+        let is_slowed = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Slow);
+        let slowed = Vec::from_iter(workers.iter().copied().filter(is_slowed));
+        if !lasting(&mut self.slowed, &slowed, Duration::ZERO).is_empty() && 2 * slowed.len() <= workers.len() {
+            self.may_shed_until = clock::now() + AFTERMATH;
+        }
+        let sheds = self.sheddings < Mark::WeightLowered.count() && clock::now() < self.may_shed_until;
+        let regains = || self.sheddings > 0 && !commit.is_some_and(has_even_shares);
+
+        let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops - self.recoveries_for_weights;
+        if self.recoveries < recoveries && (sheds || regains()) {
+            self.sheddings += u64::from(sheds);
+            self.recoveries_for_weights += 1;
+        } else if self.recoveries < recoveries && std::mem::take(&mut self.owes_drop_a_recovery) {
             self.recoveries_for_drops += 1;
         } else if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
             assert!(clock::now() < self.recoveries_until || is_any_out && is_return_timely, "a recovery without cause");
@@ -100,7 +132,7 @@ impl Causes {
         }
     }
 
-    /// A leader that can't store a catalog lets a standby try.
+    /// A leader that can't store a catalog, or can't look up any node's proof, lets a standby try.
     fn check_takeovers(&mut self, cluster: &Cluster) {
         let names = Vec::from_iter(cluster.nodes().iter().map(|node| node.name));
         let ails = |name, ailment| cluster.world.ails(Service::Bucket, name, ailment);
@@ -113,10 +145,15 @@ impl Causes {
         let takeovers = Mark::LeaderReplaced.count();
         if std::mem::replace(&mut self.takeovers, takeovers) < takeovers {
             let until = self.leader.and_then(|leader| self.replaceable_until.get(leader));
-            let has_cause = until.is_some_and(|&until| clock::now() < until) && Mark::CatalogNotStored.count() > 0;
+            let has_admitted_nobody = Mark::NotAdmitted.count() > 0 && !self.has_leader_committed;
+            let was_held_up = Mark::CatalogNotStored.count() > 0 || has_admitted_nobody;
+            let has_cause = until.is_some_and(|&until| clock::now() < until) && was_held_up;
             assert!(has_cause, "a takeover without cause");
         }
         let audit = cluster.world.audit();
+        let position = audit.entry().and_then(|entry| entry.commit.as_ref()?.lineage.position());
+        self.has_leader_committed =
+            position.zip(audit.entry()).is_some_and(|(it, entry)| it.timeline == entry.timeline);
         self.leader = audit.entry().and_then(|entry| names.into_iter().find(|&name| name == entry.leader.name));
     }
 }

@@ -19,7 +19,7 @@
 //! replace what views read. From [`UPGRADED`] on, all nodes also restart now and then as a later release, and
 //! producers send other rows under old offsets. The seeds in [`ZONED`] don't evolve. Their workers have zones, and they end
 //! with a slow worker and the loss of a zone. In those that are also in [`FAIL_SLOW`], its processor, its uploads or its links are
-//! slow, after those of all workers have been.
+//! slow, after those of all workers have been. In those in [`MOST_AIL`], all workers but one fail their pings, or turn slow.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -52,6 +52,7 @@ const PARTIAL: u64 = 4_000_000;
 const EVOLVING: u64 = 5_000_000;
 const ZONED: Range<u64> = 6_000_000..7_000_000;
 const FAIL_SLOW: Range<u64> = 6_500_000..7_000_000;
+const MOST_AIL: Range<u64> = 6_300_000..6_400_000;
 const UPGRADED: u64 = 8_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
@@ -107,7 +108,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     }));
     let log = tracing_subscriber::fmt::layer().with_timer(clock::Stamp).with_target(false).with_ansi(false);
     let log = (!quiet).then(|| log.with_writer(std::io::stderr));
-    tracing_subscriber::registry().with(log).with(marks::FromLog).init();
+    tracing_subscriber::registry().with(log).with(marks::FromLog(audit::suspects::note)).init();
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     scenario::run(scenario::Variant {
@@ -118,6 +119,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
         is_partial: (PARTIAL..EVOLVING).contains(&seed),
         is_evolving: seed >= EVOLVING && !ZONED.contains(&seed),
         is_zoned: ZONED.contains(&seed),
+        most_ail: MOST_AIL.contains(&seed),
         fails_slowly: FAIL_SLOW.contains(&seed),
     });
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));

@@ -20,7 +20,7 @@ marks! {
     WorkerCrashed CoordinatorCrashed PowerLost Paused Joined Drained CommitsHeld CrashAtCue
     FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged LiveCacheDamaged
 
-    LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored WorkerStranded
+    LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored NotAdmitted WorkerStranded
     LinkResumed GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver
 
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused
@@ -47,7 +47,7 @@ marks! {
 
     LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
 
-    StragglerRelieved ZoneLost LeftOutForPauses LeftOutForUploads LeftOutForLinks
+    WeightLowered StragglerRelieved ZoneLost LeftOutForPauses LeftOutForUploads LeftOutForLinks MostWorkersAiled
 
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
@@ -102,6 +102,8 @@ impl Phase {
 const LOGGED: &[(&str, Mark)] = &[
     ("is in doubt", Mark::AppendInDoubt),
     ("can't commit yet", Mark::CatalogNotStored),
+    ("not admitted by", Mark::NotAdmitted),
+    ("% of a share: ", Mark::WeightLowered),
     ("can't go on:", Mark::GenerationFailed),
     ("is resumed on", Mark::LinkResumed),
     ("is run here instead", Mark::RemoteScanRunHere),
@@ -127,15 +129,17 @@ pub fn all() -> impl Iterator<Item = (Mark, u64)> {
     MARKS.iter().map(|&mark| (mark, mark.count()))
 }
 
-/// Counts the [`LOGGED`] marks.
-pub struct FromLog;
+/// Counts the [`LOGGED`] marks, and passes each line but those for debugging to a function.
+pub struct FromLog(pub fn(&str));
 
 impl<S: Subscriber> Layer<S> for FromLog {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        if *event.metadata().level() == Level::WARN {
+        if *event.metadata().level() <= Level::INFO {
+            let is_warning = *event.metadata().level() == Level::WARN;
             event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
                 let text = format!("{value:?}");
-                LOGGED.iter().for_each(|(phrase, mark)| mark.hit_if(text.contains(phrase)));
+                LOGGED.iter().for_each(|(phrase, mark)| mark.hit_if(is_warning && text.contains(phrase)));
+                self.0(&text);
             });
         }
     }

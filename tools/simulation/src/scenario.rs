@@ -68,19 +68,31 @@ pub struct Variant {
     pub is_upgraded: bool,
     pub is_zoned: bool,
     pub fails_slowly: bool,
+    pub most_ail: bool,
 }
 
 struct Scenario {
     cluster: Cluster,
     workload: Vec<(Task, u64)>,
     sessions: Vec<(Task, JoinHandle<bool>)>,
+    /// Whether producers keep sending while the scenario waits for something.
+    is_under_load: bool,
     /// Kept while all faults have been gentle.
     causes: Option<Causes>,
 }
 
 pub fn run(variant: Variant) {
-    let Variant { is_governed, is_extended, is_aimed, is_partial, is_evolving, is_upgraded, is_zoned, fails_slowly } =
-        variant;
+    let Variant {
+        is_governed,
+        is_extended,
+        is_aimed,
+        is_partial,
+        is_evolving,
+        is_upgraded,
+        is_zoned,
+        fails_slowly,
+        most_ail,
+    } = variant;
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
     if is_evolving {
@@ -101,7 +113,7 @@ pub fn run(variant: Variant) {
     let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
     // Where small frames are timed, a link that lags is narrow.
     let causes = (nemesis.is_gentle() && !fails_slowly).then(Causes::default);
-    let mut scenario = Scenario { cluster, workload, sessions: Vec::new(), causes };
+    let mut scenario = Scenario { cluster, workload, sessions: Vec::new(), is_under_load: false, causes };
     scenario.storm(&mut nemesis);
     scenario.calm();
     if scenario.causes.take().is_some() && Mark::GenerationReplaced.count() + Mark::LeaderReplaced.count() == 0 {
@@ -113,6 +125,8 @@ pub fn run(variant: Variant) {
     if is_zoned && scenario.cluster.workers().len() > 1 {
         if fails_slowly {
             scenario.fail_slowly()
+        } else if most_ail {
+            scenario.ail_in_numbers()
         } else {
             scenario.straggle()
         }
@@ -182,6 +196,9 @@ impl Scenario {
             this.sessions.iter().all(|(task, _)| *task == Task::Release)
         });
         self.release_until("all workers serve", TIMEOUT, |this| this.cluster.is_whole());
+        if !self.are_shares_even() {
+            self.await_even_shares();
+        }
         self.finish_backfills();
 
         let mut strays = self.cluster.world.audit().objects().clone();
@@ -331,6 +348,9 @@ impl Scenario {
             if clock::now() >= next {
                 next = clock::now() + Duration::from_secs(2);
                 this.begin(Task::Release);
+                if this.is_under_load {
+                    this.begin(Task::Produce(dice::within(0..PRODUCERS.len())));
+                }
             }
             is_reached(this)
         });

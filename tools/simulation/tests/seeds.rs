@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 216, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080,
     1000259, 1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032, 3023335, 5640371,
-    5640506, 5710853, 7620355, 5705119, 3740041, 5641122, 8731139, 3000091,
+    5640506, 5710853, 7620355, 5705119, 3740041, 5641122, 8731139, 3000091, 731331, 1730496, 3730231, 6510022, 6510083,
 ];
 
 /// What only the seeds from 5,000,000 on are meant to bring about.
@@ -31,7 +31,7 @@ const ONLY_EVOLVING: &[&str] = &[
 /// What only the seeds from 8,000,000 on are.
 const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
 /// What only those from 6,000,000 to 7,000,000 are.
-const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
+const ONLY_ZONED: &[&str] = &["WeightLowered", "StragglerRelieved", "ZoneLost"];
 /// What only those from 6,500,000 to 7,000,000 are.
 const ONLY_FAILING_SLOWLY: &[&str] = &["LeftOutForPauses", "LeftOutForUploads", "LeftOutForLinks"];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
@@ -71,6 +71,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let slow = String::from_utf8(simulate(&["6500000..6500020"]).stdout).unwrap();
     let is_only_slow = |line: &&str| is_among(ONLY_FAILING_SLOWLY, line);
     let lines = lines.filter(|line| !is_only_slow(line)).chain(slow.lines().filter(is_only_slow));
+    let ailing = String::from_utf8(simulate(&["6300000..6300010"]).stdout).unwrap();
+    let is_only_ailing = |line: &&str| line.ends_with("MostWorkersAiled");
+    let lines = lines.filter(|line| !is_only_ailing(line)).chain(ailing.lines().filter(is_only_ailing));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));

@@ -34,15 +34,11 @@ const SLOW_TRANSFER: Duration = Duration::from_secs(2);
 /// they are merely because its receiver has that much more to receive, and is *narrow* if it is slower than that by [`MIN_GAIN`].
 const COMPARABLE: u64 = 4;
 
-/// How long a worker stays out, at first and at most. It doubles with each relapse, as some faults show only under load.
-const MIN_PROBATION: Duration = Duration::from_secs(15);
-const MAX_PROBATION: Duration = Duration::from_secs(16 * 60);
-
 /// A generation's members.
 pub(crate) type Members<'a> = &'a [(LinkId, Incarnation)];
 
-/// A worker that is to be left out.
-pub(crate) struct Verdict {
+/// A worker that should be left out, if the [gate](super::gate) agrees.
+pub(crate) struct Finding {
     pub(crate) worker: LinkId,
     /// For operators.
     pub(crate) why: String,
@@ -54,7 +50,7 @@ pub(crate) struct Verdict {
 pub(crate) struct FailSlow {
     workers: BTreeMap<LinkId, Record>,
     /// What each worker has sent to each other since the last commit.
-    transfers: BTreeMap<(Incarnation, Incarnation), Transfer>,
+    transfers: BTreeMap<(Incarnation, Incarnation), Link>,
     /// There is one at a time, as in an outage all workers' uploads are overdue.
     comparison: Option<Comparison>,
 }
@@ -65,8 +61,31 @@ struct Record {
     pauses: Option<(Duration, f64, f64)>,
     /// Its uploads that witnesses have outrun: when those were asked, and the age that each has reached.
     slow_uploads: BTreeMap<Duration, Duration>,
-    /// When it was last left out, and for how long.
-    probation: Option<(Duration, Duration)>,
+}
+
+/// The readings of one link, each with the time at which it came.
+#[derive(Default)]
+struct Link(Vec<(Duration, Transfer)>);
+
+impl Link {
+    fn total(&self) -> Transfer {
+        let mut total = Transfer::default();
+        self.0.iter().for_each(|(_, transfer)| total += *transfer);
+        total
+    }
+
+    /// What it had carried by a `time`, at the rate of the reading that it spent longest on. Its mean rate would hide that it has slowed.
+    fn at_its_slowest(&self, time: Duration) -> Option<Transfer> {
+        let readings = self.0.iter().filter(|(at, _)| *at <= time).map(|(_, transfer)| transfer);
+        let (longest, bytes) = (readings.clone().max_by_key(|it| it.time)?, readings.map(|it| it.bytes).sum());
+        Some(Transfer { bytes, time: longest.time.mul_f64(bytes as f64 / longest.bytes.max(1) as f64) })
+    }
+
+    /// When it was last about as slow as that.
+    fn slow_until(&self) -> Option<Duration> {
+        let rate = self.at_its_slowest(Duration::MAX)?.rate();
+        self.0.iter().rfind(|(_, transfer)| transfer.rate() <= rate * MIN_GAIN).map(|(at, _)| *at)
+    }
 }
 
 /// Witnesses store as many bytes as a suspect has in flight.
@@ -100,7 +119,9 @@ impl FailSlow {
                 self.workers.entry(worker).or_default().pauses = Some((now, least, most))
             }
             Reading::Received(transfers) => {
-                transfers.into_iter().for_each(|(from, it)| *self.transfers.entry((from, process)).or_default() += it);
+                transfers
+                    .into_iter()
+                    .for_each(|(from, it)| self.transfers.entry((from, process)).or_default().0.push((now, it)));
             }
             Reading::Upload { age, bytes } => return self.upload_is_overdue(now, worker, (age, bytes), members),
         }
@@ -156,21 +177,24 @@ impl FailSlow {
         self.transfers.clear();
     }
 
-    /// The longest that any link of a worker's has taken since then.
-    pub(crate) fn transfer_time(&self, process: Incarnation) -> Duration {
-        let own = self.transfers.iter().filter(|((from, to), _)| [from, to].contains(&&process));
-        own.map(|(_, transfer)| transfer.time).max().unwrap_or_default()
+    /// By how much a worker's slowest link has since then taken longer than any between the others.
+    pub(crate) fn extra_transfer_time(&self, process: Incarnation) -> Duration {
+        let longest = |is_own| {
+            let links = self.transfers.iter().filter(|((from, to), _)| [from, to].contains(&&process) == is_own);
+            links.map(|(_, link)| link.total().time).max().unwrap_or_default()
+        };
+        longest(true).saturating_sub(longest(false))
     }
 
     /// A member that is so slow that nobody should wait for it.
-    pub(crate) fn find_severe(&mut self, now: Duration, members: Members) -> Option<Verdict> {
+    pub(crate) fn find_severe(&mut self, now: Duration, members: Members) -> Option<Finding> {
         (self.find_paused(now, members, SEVERE))
             .or_else(|| self.find_slow_uploader(now, members))
             .or_else(|| self.find_narrow(members))
     }
 
     /// A member without which epochs would be quicker.
-    pub(crate) fn find_mild(&self, now: Duration, members: Members) -> Option<Verdict> {
+    pub(crate) fn find_mild(&self, now: Duration, members: Members) -> Option<Finding> {
         self.find_paused(now, members, MIN_GAIN * members.len() as f64 / (members.len() - 1) as f64)
     }
 
@@ -179,14 +203,9 @@ impl FailSlow {
         self.slowness(now, worker, self.usual_pauses(now, members)) >= MIN_GAIN
     }
 
-    /// Notes that a worker is left out, and returns for how long.
-    pub(crate) fn begin_probation(&mut self, now: Duration, worker: LinkId) -> Duration {
-        let record = self.workers.entry(worker).or_default();
-        let relapse = record.probation.filter(|&(at, time)| now < at + time + MAX_PROBATION);
-        let time = relapse.map_or(MIN_PROBATION, |(_, time)| MAX_PROBATION.min(2 * time));
-        record.probation = Some((now, time));
-        record.slow_uploads.clear();
-        time
+    /// Forgets a worker's slow uploads, as it has been left out for them.
+    pub(crate) fn clear_uploads(&mut self, worker: LinkId) {
+        self.workers.entry(worker).or_default().slow_uploads.clear();
     }
 
     fn pauses(&self, now: Duration, worker: LinkId) -> (f64, f64) {
@@ -206,19 +225,19 @@ impl FailSlow {
         (1.0 - usual) / (1.0 - self.pauses(now, worker).0)
     }
 
-    fn find_paused(&self, now: Duration, members: Members, slowness: f64) -> Option<Verdict> {
+    fn find_paused(&self, now: Duration, members: Members, slowness: f64) -> Option<Finding> {
         let usual = self.usual_pauses(now, members);
         let &(worker, _) = members.iter().find(|(member, _)| self.slowness(now, *member, usual) >= slowness)?;
         let why = format!("its process gets no processor for {:.0}% of the time", 100.0 * self.pauses(now, worker).0);
-        Some(Verdict { worker, why, needs_trial: false })
+        Some(Finding { worker, why, needs_trial: false })
     }
 
-    fn find_slow_uploader(&mut self, now: Duration, members: Members) -> Option<Verdict> {
+    fn find_slow_uploader(&mut self, now: Duration, members: Members) -> Option<Finding> {
         members.iter().find_map(|&(worker, _)| {
             let uploads = &mut self.workers.get_mut(&worker)?.slow_uploads;
             uploads.retain(|asked_at, age| now < *asked_at + *age + UPLOADS_COUNT_FOR);
             let why = || "its uploads to the store take far longer than the others' of the same size".into();
-            (uploads.values().sum::<Duration>() >= SLOW_UPLOADS).then(|| Verdict {
+            (uploads.values().sum::<Duration>() >= SLOW_UPLOADS).then(|| Finding {
                 worker,
                 why: why(),
                 needs_trial: true,
@@ -232,13 +251,17 @@ impl FailSlow {
     ///
     /// All workers send to a hot key's owner at once, and share its bandwidth. So an end is not to blame if its links together carry as
     /// much as most quick ones do.
-    fn find_narrow(&self, members: Members) -> Option<Verdict> {
-        let mut slow = self.transfers.iter().filter(|(_, transfer)| transfer.time >= SLOW_TRANSFER);
-        slow.find_map(|(&(sender, receiver), slow)| {
-            let comparable = self
-                .transfers
-                .iter()
-                .filter(|(ends, other)| **ends != (sender, receiver) && other.bytes * COMPARABLE >= slow.bytes);
+    ///
+    /// When all links slow down or recover, some have carried their bytes in the good time. So a link is quick only if it was so
+    /// throughout, and before the slow one was last slow.
+    fn find_narrow(&self, members: Members) -> Option<Finding> {
+        let mut slow = self.transfers.iter().filter(|(_, link)| link.total().time >= SLOW_TRANSFER);
+        slow.find_map(|(&(sender, receiver), link)| {
+            let (slow, until) = (link.total(), link.slow_until()?);
+            let others = self.transfers.iter().filter(|(ends, _)| **ends != (sender, receiver));
+            let others = others.filter_map(|(ends, other)| Some((ends, other.at_its_slowest(until)?)));
+            let comparable = Vec::from_iter(others.filter(|(_, other)| other.bytes * COMPARABLE >= slow.bytes));
+            let comparable = comparable.iter();
             let quick = comparable.clone().filter(|(_, it)| it.rate() >= slow.rate() * COMPARABLE as f64 * MIN_GAIN);
             let is_quick = |has_end: &dyn Fn(&(Incarnation, Incarnation)) -> bool| {
                 let count = quick.clone().filter(|(ends, _)| has_end(ends)).count();
@@ -252,7 +275,7 @@ impl FailSlow {
                 _ => return None,
             };
             let is_shared = |(from, to): &(_, _)| if blamed == sender { *from == sender } else { *to == receiver };
-            let shared = self.transfers.iter().filter(|(ends, _)| is_shared(ends)).map(|(_, it)| it);
+            let shared = self.transfers.iter().filter(|(ends, _)| is_shared(ends)).map(|(_, it)| it.total());
             let together =
                 Transfer { bytes: shared.clone().map(|it| it.bytes).sum(), time: shared.map(|it| it.time).max()? };
             if 2 * quick.clone().filter(|(_, it)| it.rate() > together.rate()).count() < quick.count() {
@@ -260,7 +283,7 @@ impl FailSlow {
             }
             let &(worker, _) = members.iter().find(|(_, process)| *process == blamed)?;
             let why = format!("its link to a peer carries only {:.0} kB a second", slow.rate() / 1e3);
-            Some(Verdict { worker, why, needs_trial: true })
+            Some(Finding { worker, why, needs_trial: true })
         })
     }
 }
@@ -275,7 +298,9 @@ mod tests {
         let mut fail_slow = FailSlow::default();
         for (from, to) in (0..120).flat_map(|from| (0..120).map(move |to| (from, to))).filter(|(from, to)| from != to) {
             let (bytes, time) = if to == 0 { (6_000_000, time) } else { (2_000_000, Duration::from_millis(100)) };
-            fail_slow.transfers.insert((Incarnation(from), Incarnation(to)), Transfer { bytes, time });
+            fail_slow
+                .transfers
+                .insert((Incarnation(from), Incarnation(to)), Link(vec![(time, Transfer { bytes, time })]));
         }
         fail_slow.find_narrow(&members).is_some()
     }

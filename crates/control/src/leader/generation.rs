@@ -108,7 +108,7 @@ pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
     /// When the last barrier that commits was sent, or else the generation started; and the uptime then.
     last_uptime: (Duration, Uptime),
-    began_at: Duration,
+    pub(crate) began_at: Duration,
     /// The most uptime from one commit to the next. A longer gap is an outage, in which no subscriber can renew its lease.
     pub(crate) max_uptime_step: Duration,
     /// The members' links, in the order of `terms.workers`.
@@ -319,10 +319,11 @@ impl LiveGeneration {
         stuck.is_some_and(|it| !it.contents.drops.is_empty() || !self.uncommitted.drops.is_empty())
     }
 
-    /// Whether a drop waits for an epoch that hangs. One that is in the generation's first barrier can get no further ahead.
-    pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration) -> bool {
+    /// Whether a drop waits for an epoch that hangs, although the store has answered since `store_down_at`. A drop that is in the
+    /// generation's first barrier can get no further ahead.
+    pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration, store_down_at: Duration) -> bool {
         let later = self.committing.as_ref().filter(|it| it.epoch > self.terms.epoch().next());
-        self.cadence.running().is_some_and(|(_, since)| now >= since + HUNG_AFTER)
+        self.cadence.running().is_some_and(|(_, since)| now >= since.max(store_down_at) + HUNG_AFTER)
             && (!self.uncommitted.drops.is_empty() || later.is_some_and(|it| !it.contents.drops.is_empty()))
     }
 

@@ -7,14 +7,14 @@
 //! member that keeps a commit waiting. If such a member's read has failed, the probe is to read that very object. So
 //! one that nobody can read is nobody's fault.
 //!
-//! Invariant: a worker is *quarantined* only if it has failed a probe for seconds on end, in the middle of which a witness
-//! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. A quarantined worker then
-//! *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind. The one other cause of a quarantine is
-//! that a worker [fails slowly](super::fail_slow).
+//! Invariant: there is a verdict on a worker only if it has failed a probe for seconds on end, in the middle of which a witness
+//! has passed it in a third of the time. So a service that is down or slow for all is nobody's fault. If the [gate](super::gate) upholds
+//! the verdict, the worker *owes* that probe, and stays out until it has passed it. A newcomer owes one of each kind.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::gate::{Charge, Verdict};
 use crate::message::{FromLeader, Probe, Suspicion};
 use crate::{Action, LinkId};
 
@@ -27,16 +27,12 @@ const MARGIN: u32 = 3;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How long a worker may fail a probe that another passes. An outage for all begins and ends for each in less. One that
 /// has been quarantined also stays out for this long after it has passed.
-const GRACE: Duration = Duration::from_secs(3);
+pub(super) const GRACE: Duration = Duration::from_secs(3);
 /// When an outage for all ends, one worker may pass this much later than another.
 const PROBE_SKEW: Duration = Duration::from_secs(1);
 /// How long an inquiry outlasts the last suspicion. A worker may have given up the work at which it failed.
 const INQUIRY_OUTLASTS: Duration = Duration::from_secs(10);
 const WITNESSES: usize = 2;
-/// The bounds of how long a worker stays out after it has passed a [`Probe::Read`] that it owed. That doubles each time, since
-/// the probe also passes once its object has been collected, and the worker may then stall commits on the next.
-const MIN_BACKOFF: Duration = Duration::from_secs(15);
-const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// What the leader knows of each worker's health.
 pub(crate) struct Health {
@@ -46,18 +42,20 @@ pub(crate) struct Health {
     late: Vec<LinkId>,
 }
 
+/// What a worker has to show before it is given work.
 #[derive(Default)]
-struct Record {
-    /// What it last said of its real work.
-    suspicions: Vec<Suspicion>,
+pub(crate) struct Debts {
     /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
     owed: BTreeMap<Probe, Option<String>>,
     /// The time that it had for the probe at which it was last quarantined. It gets no less for one that it owes.
     timeout: Duration,
-    /// Until when it is left out, and why, for having been quarantined. That moves on while it owes a probe.
-    quarantined: Option<(Duration, String)>,
-    /// How long it stays out after passing, if it was last quarantined for nothing but a read. See [`MIN_BACKOFF`].
-    backoff: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    /// What it last said of its real work.
+    suspicions: Vec<Suspicion>,
+    debts: Debts,
     /// When each probe may next be asked for, which is never while it is under way.
     due: BTreeMap<Probe, Duration>,
 }
@@ -94,22 +92,23 @@ impl Inquiry {
         !workers.is_empty() && workers.iter().all(|worker| self.failures.contains_key(worker))
     }
 
-    /// Removes and returns the failures that are their workers' own, by the word of the `fit` ones.
-    fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, String)> {
+    /// The workers whose failures are their own by the word of the `fit` ones, each with the time for which it has failed alone.
+    fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, Duration)> {
         let Some(&any) = self.failures.keys().next() else { return Vec::new() };
         let last_pass = self.passes.iter().filter(|(worker, _)| fit.contains(worker)).map(|(_, (at, _))| *at).max();
         let grace = GRACE + self.timeout(any) - MIN_TIMEOUT;
-        let is_its_own = |_: &LinkId, failure: &mut Failure| {
+        let is_its_own = |(worker, failure): (&LinkId, &mut Failure)| {
             let Some(passed_at) = last_pass else {
                 (failure.alone_since, failure.proven_at) = (None, None);
-                return false;
+                return None;
             };
             // The others take seconds to notice an outage, so only their recent passes show that they are spared.
             let since = *failure.alone_since.get_or_insert(now);
             failure.proven_at = failure.proven_at.or((passed_at >= since + GRACE / 2).then_some(passed_at));
-            now >= since + grace && failure.proven_at.is_some_and(|at| now >= at + PROBE_SKEW)
+            let is_proven = now >= since + grace && failure.proven_at.is_some_and(|at| now >= at + PROBE_SKEW);
+            is_proven.then_some((*worker, now - since + MIN_TIMEOUT))
         };
-        self.failures.extract_if(.., is_its_own).map(|(worker, failure)| (worker, failure.why)).collect()
+        self.failures.iter_mut().filter_map(is_its_own).collect()
     }
 }
 
@@ -119,34 +118,24 @@ impl Health {
     }
 
     /// A newcomer may be misconfigured, or have been quarantined by an earlier leader.
-    pub(crate) fn add(&mut self, worker: LinkId, is_newcomer: bool) {
-        let owed = Probe::ONE_OF_EACH.into_iter().filter(|_| is_newcomer).map(|probe| (probe, None)).collect();
-        self.workers.insert(worker, Record { owed, ..Record::default() });
+    pub(crate) fn add(&mut self, worker: LinkId, is_newcomer: bool, mut debts: Debts) {
+        for probe in Probe::ONE_OF_EACH.into_iter().filter(|_| is_newcomer) {
+            debts.owed.entry(probe).or_default();
+        }
+        self.workers.insert(worker, Record { debts, ..Record::default() });
     }
 
-    pub(crate) fn remove(&mut self, worker: LinkId) {
-        self.workers.remove(&worker);
+    pub(crate) fn remove(&mut self, worker: LinkId) -> Debts {
         for inquiry in self.inquiries.values_mut() {
             inquiry.passes.remove(&worker);
             inquiry.failures.remove(&worker);
         }
+        self.workers.remove(&worker).unwrap_or_default().debts
     }
 
     /// Forgets what a member owes. It has been taken for lack of a fit worker, and is judged afresh.
     pub(crate) fn pardon(&mut self, worker: LinkId) {
-        self.workers.entry(worker).and_modify(|record| (record.owed, record.quarantined) = Default::default());
-    }
-
-    /// Leaves a worker out `until` then at least, although it owes no probe.
-    pub(crate) fn quarantine(&mut self, worker: LinkId, until: Duration, why: String) {
-        self.workers.entry(worker).and_modify(|record| record.quarantined = Some((until, why)));
-    }
-
-    /// Keeps a worker that is left out so for some seconds more.
-    pub(crate) fn prolong_quarantine(&mut self, worker: LinkId, now: Duration) {
-        if let Some((until, _)) = self.workers.get_mut(&worker).and_then(|record| record.quarantined.as_mut()) {
-            *until = (now + GRACE).max(*until);
-        }
+        self.workers.entry(worker).and_modify(|record| record.debts.owed.clear());
     }
 
     pub(crate) fn suspected(&mut self, worker: LinkId, mut suspicions: Vec<Suspicion>, now: Duration) {
@@ -175,10 +164,10 @@ impl Health {
         let Some(record) = self.workers.get_mut(&worker) else { return };
         record.due.retain(|_, due| now < *due);
         record.due.insert(probe, if outcome.is_ok() { now + PROBE_EVERY } else { now });
-        match (outcome, record.owed.get_mut(&probe), self.inquiries.get_mut(&probe)) {
+        match (outcome, record.debts.owed.get_mut(&probe), self.inquiries.get_mut(&probe)) {
             (Ok(took), _, inquiry) => {
                 // A probe that was owed may have waited out an outage, and is no measure for others.
-                let was_owed = record.owed.remove(&probe).is_some();
+                let was_owed = record.debts.owed.remove(&probe).is_some();
                 if let Some(inquiry) = inquiry {
                     inquiry.failures.remove(&worker);
                     inquiry.passes.extend((!was_owed).then_some((worker, (now, took))));
@@ -200,7 +189,8 @@ impl Health {
         let mut wanted = Vec::from_iter(late.map(|member| (*member, Probe::Wake)));
         for (&worker, record) in &self.workers {
             let suspected = record.suspicions.iter().map(|suspicion| &suspicion.probe);
-            wanted.extend(suspected.chain(record.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
+            wanted
+                .extend(suspected.chain(record.debts.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
         }
         for (&probe, Inquiry { failures, .. }) in self.inquiries.iter().filter(|(_, it)| !it.failures.is_empty()) {
             let witnesses = fit.iter().filter(|worker| !failures.contains_key(worker)).take(WITNESSES);
@@ -219,54 +209,80 @@ impl Health {
     fn timeout(&self, worker: LinkId, probe: Probe, fit: &BTreeSet<LinkId>) -> Duration {
         let (record, inquiry) = (&self.workers[&worker], self.inquiries.get(&probe));
         let usual = inquiry.map_or(MIN_TIMEOUT, |inquiry| inquiry.timeout(worker));
-        if !record.owed.contains_key(&probe) {
+        if !record.debts.owed.contains_key(&probe) {
             usual
         } else if inquiry.is_some_and(|inquiry| inquiry.is_failed_by_all(fit)) {
             MAX_TIMEOUT
         } else {
-            usual.max(record.timeout)
+            usual.max(record.debts.timeout)
         }
     }
 
-    /// Quarantines workers by the word of the `fit` ones, and returns all that are quarantined.
-    pub(crate) fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<LinkId> {
+    /// The verdicts that the `fit` workers bear out, each with its probe. Nothing has committed for the time `stalled_for`.
+    pub(crate) fn judge(
+        &mut self,
+        fit: &BTreeSet<LinkId>,
+        now: Duration,
+        stalled_for: Duration,
+    ) -> Vec<(Probe, Verdict)> {
         let general = self.inquiries.iter().filter(|(probe, _)| !probe.is_read());
         let failing_in_general = BTreeSet::from_iter(general.flat_map(|(_, it)| it.failures.keys().copied()));
+        let mut verdicts = Vec::new();
         for (&probe, inquiry) in &mut self.inquiries {
-            for (worker, why) in inquiry.judge(fit, now) {
-                let record = self.workers.get_mut(&worker).expect("a worker");
-                record.owed.insert(probe, Some(why.clone()));
-                (record.quarantined, record.timeout) = (Some((now, why)), inquiry.timeout(worker));
-                // If it fails another probe too, that one will show when it is well.
-                let fails_only_reads =
-                    record.owed.keys().all(|it| it.is_read()) && !failing_in_general.contains(&worker);
-                let doubled = (record.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-                record.backoff = if fails_only_reads { doubled } else { Duration::ZERO };
+            for (worker, failed_for) in inquiry.judge(fit, now) {
+                // A read also passes once its object has been collected. Any other probe shows when the worker is well.
+                let needs_probation = !failing_in_general.contains(&worker)
+                    && self.workers[&worker].debts.owed.keys().all(|it| it.is_read());
+                // A worker without the log holds up its producers, and no commit.
+                let blocked_for = if probe == Probe::Log { failed_for } else { failed_for.min(stalled_for) };
+                let why = inquiry.failures[&worker].why.clone();
+                verdicts
+                    .push((probe, Verdict { worker, charge: Charge::FailedProbe, why, needs_probation, blocked_for }));
             }
         }
-        for record in self.workers.values_mut() {
-            match &mut record.quarantined {
-                Some((until, _)) if !record.owed.is_empty() => *until = now + GRACE.max(record.backoff),
-                quarantined => drop(quarantined.take_if(|(until, _)| now >= *until)),
-            }
-        }
-        self.workers.keys().copied().filter(|worker| self.is_quarantined(*worker)).collect()
+        verdicts
     }
 
-    /// Whether it may be given work: it owes no probe, and is not left out.
-    pub(crate) fn is_fit(&self, worker: LinkId) -> bool {
-        self.workers.get(&worker).is_some_and(|record| record.owed.is_empty() && record.quarantined.is_none())
+    /// Has a worker owe the probe of a verdict that has been upheld.
+    pub(crate) fn convict(&mut self, worker: LinkId, probe: Probe) {
+        let inquiry = self.inquiries.get_mut(&probe).expect("a verdict's inquiry");
+        let debts = &mut self.workers.get_mut(&worker).expect("a worker").debts;
+        debts.owed.insert(probe, inquiry.failures.remove(&worker).map(|failure| failure.why));
+        debts.timeout = inquiry.timeout(worker);
     }
 
-    /// Whether it has been quarantined. A newcomer that owes probes is neither this nor fit.
-    pub(crate) fn is_quarantined(&self, worker: LinkId) -> bool {
-        self.workers.get(&worker).is_some_and(|record| record.quarantined.is_some())
+    /// Whether it has a probe to pass before it is given work.
+    pub(crate) fn owes(&self, worker: LinkId) -> bool {
+        self.workers.get(&worker).is_some_and(|record| !record.debts.owed.is_empty())
     }
 
-    /// The failure that keeps it from being fit, if one does.
+    /// Whether it is failing a probe that another worker passes.
+    pub(crate) fn is_suspect(&self, worker: LinkId) -> bool {
+        let mut failures = self.inquiries.values().filter_map(|inquiry| inquiry.failures.get(&worker));
+        failures.any(|failure| failure.alone_since.is_some())
+    }
+
+    /// Whether none of these `workers` gets an answer from the store.
+    pub(crate) fn is_store_down_for(&self, workers: &[LinkId]) -> bool {
+        self.inquiries[&Probe::Ping].is_failed_by_all(&workers.iter().copied().collect())
+    }
+
+    /// Whether most workers have trouble with the service that `probe` is of.
+    pub(crate) fn ails_most(&self, probe: Probe) -> bool {
+        let is_alike = |other: Probe| {
+            other == probe || matches!((other, probe), (Probe::Object(_) | Probe::Ping, Probe::Object(_)))
+        };
+        let ailing = self.workers.iter().filter(|(worker, record)| {
+            let failed =
+                self.inquiries.iter().filter(|(_, it)| it.failures.contains_key(worker)).map(|(probe, _)| *probe);
+            record.suspicions.iter().map(|suspicion| suspicion.probe).chain(failed).any(is_alike)
+        });
+        2 * ailing.count() > self.workers.len()
+    }
+
+    /// Why it has failed a probe that it owes, if it has.
     pub(crate) fn fault(&self, worker: LinkId) -> Option<&String> {
-        let record = self.workers.get(&worker)?;
-        record.owed.values().flatten().next().or(record.quarantined.as_ref().map(|(_, why)| why))
+        self.workers.get(&worker)?.debts.owed.values().flatten().next()
     }
 
     /// What it is failing at or waiting for, whoever's fault that is.

@@ -9,6 +9,7 @@
 
 mod cadence;
 mod fail_slow;
+mod gate;
 mod generation;
 mod handover;
 mod health;
@@ -54,6 +55,8 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The generations that start within this long of damage being met are wary of it.
 const SUSPICION: Duration = Duration::from_secs(600);
+/// How long a [`ToLeader::SecondHomeIsCold`] holds. It is repeated twice a second.
+const COLD_FOR: Duration = Duration::from_millis(1500);
 const RECENT_COMMITS: usize = 256;
 
 enum Phase {
@@ -111,6 +114,8 @@ pub struct Leader {
     /// What each generation must define first, until one has committed.
     replanning: Vec<Definition>,
     has_reserve: bool,
+    /// When no member last had an answer from the store.
+    store_down_at: Duration,
     stall: Stall,
     clock: SteadyClock,
     next_tick: Duration,
@@ -151,6 +156,7 @@ impl Leader {
             mended: BTreeMap::new(),
             replanning: Vec::new(),
             has_reserve: false,
+            store_down_at: Duration::ZERO,
             stall: Stall::default(),
             clock: SteadyClock::default(),
             next_tick: Duration::ZERO,
@@ -217,16 +223,12 @@ impl Leader {
         self.next_tick = now + TICK;
         let late = late_members(self.live().and_then(LiveGeneration::awaited), now);
         if !late.is_empty() {
-            self.relieve_at_once(now);
+            self.relieve_at_once(now, out);
         }
         self.roster.health.note_late(late, now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
-        let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
-        let quarantined = if is_deciding { Vec::new() } else { self.roster.exclude_quarantined(now) };
-        if let Phase::Running(live) = &mut self.phase
-            && quarantined.iter().any(|link| live.links.contains(link))
-        {
-            live.abandon();
+        if self.live().is_none_or(|live| live.proposed_at().is_none()) {
+            self.judge_health(now, out);
         }
         self.clear_the_way_for_drops(now, out);
         let candidates = self.roster.candidates();
@@ -254,12 +256,15 @@ impl Leader {
         }
 
         // A leader that is cut off from the log, or from all workers, keeps quiet, so that a standby takes over.
+        // What ails most workers too would most likely ail the standby.
+        let is_shared = self.stall.own_symptom.as_ref().is_some_and(|it| self.roster.health.ails_most(it.probe));
+        let timeout = if is_shared { gate::MAX_BLOCKAGE } else { LOG_TIMEOUT };
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,
             Phase::Raising { since, .. } => Some(*since),
             Phase::Running(live) => live.proposed_at(),
         };
-        if writing_since.is_none_or(|since| now < since + LOG_TIMEOUT) && !candidates.is_empty() {
+        if writing_since.is_none_or(|since| now < since + timeout) && !candidates.is_empty() {
             out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
         }
     }
@@ -274,6 +279,7 @@ impl Leader {
     }
 
     /// A drop is the way out of a full store, and away from rows whose reads hang. So it must not wait for either.
+    /// It is no way out of an outage, in which a new generation could do no more than the present one.
     fn clear_the_way_for_drops(&mut self, now: Duration, out: &mut Vec<Action>) {
         // Neither can a generation end, nor the next begin, without room for an entry of the log.
         let mut waiting = self.commands.iter().filter(|(.., command)| commands::is_drop(&self.catalog, command));
@@ -281,8 +287,13 @@ impl Leader {
         if let Phase::Running(live) = &mut self.phase {
             // What waits to be flushed ahead of a drop would use up the reserve. So it is given up, as an epoch that hangs
             // is, and the drop goes in the next generation's first barrier.
-            let may_lack_room = self.has_reserve && live.holds_up_a_drop(now);
-            if may_lack_room || live.hangs_ahead_of_a_drop(now) {
+            let own = self.stall.own_symptom.iter().map(|symptom| &symptom.why);
+            let mut troubles = self.roster.nodes.values().flat_map(|node| &node.trouble).chain(own);
+            let may_lack_room = self.has_reserve && live.holds_up_a_drop(now) && troubles.any(|it| is_lack_of_room(it));
+            if self.roster.health.is_store_down_for(&live.links) {
+                self.store_down_at = now;
+            }
+            if may_lack_room || live.hangs_ahead_of_a_drop(now, self.store_down_at) {
                 let drops = live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop));
                 // First, as a cancel may name an id that was never committed, and that a waiting command would get.
                 self.commands.splice(..0, drops);
@@ -358,6 +369,7 @@ impl Leader {
         let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
         let is_expected = self.commit.as_ref().is_none_or(is_member);
         self.placer.meet(&introduction.name, introduction.zone.clone());
+        self.placer.stragglers.meet(&introduction.name, introduction.addresses.peer.incarnation);
         self.roster.add(link, introduction, is_expected);
         if !is_expected {
             self.roster.begin_checks(now, out);
@@ -390,6 +402,7 @@ impl Leader {
                 self.roster.begin_checks(now, out);
                 self.change_members(now, &self.roster.candidates(), out);
             }
+            ToLeader::SecondHomeIsCold => node.cold_until = now + COLD_FOR,
             ToLeader::Drain => node.draining = true,
             ToLeader::Warmed(ticket, warmth) => {
                 self.handover.warmed(link, ticket, warmth);
@@ -520,11 +533,12 @@ impl Leader {
             out.extend(homes.map(|(link, partitions)| Action::Send(vec![*link], FromLeader::SecondHome(partitions))));
         }
         self.attempts += 1;
+        let is_failover = !self.handover.is_due() && terms.moves_partitions();
         self.fail_slow.clear_transfers();
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
-        live.recovery = self.recovery.next(now);
+        live.recovery = self.recovery.next(now, is_failover);
         live.begin(self.replanning.clone());
         self.mended.append(&mut self.stuck);
         live.mend(&self.mended);
@@ -631,12 +645,12 @@ impl Leader {
                 (Role::Standby, _) => ("coordinator", "standby"),
                 _ if node.draining => ("worker", "draining"),
                 (_, Some(_)) => ("worker", "active"),
-                _ if cut_off.contains(link) || self.roster.health.is_quarantined(*link) => ("worker", "unreachable"),
+                _ if cut_off.contains(link) || self.roster.is_quarantined(*link) => ("worker", "unreachable"),
                 (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
                 (Role::Worker, None) => ("worker", "joining"),
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
-            let fault = self.roster.fault(*link, &cut_off);
+            let fault = self.roster.fault(*link, &cut_off).or(self.roster.gate.refusal(&row.name).cloned());
             let error = fault.or(node.trouble.clone()).or(self.handover.describe(*link));
             nodes.push(NodeStatus { error: error.or(self.placer.stragglers.describe(&row.name)), ..row });
         }
@@ -661,4 +675,9 @@ impl Leader {
             commits_are_held: self.live().is_some_and(LiveGeneration::holds_commits),
         }
     }
+}
+
+/// Whether a node's trouble with the store is `ENOSPC` or `EDQUOT`.
+fn is_lack_of_room(trouble: &str) -> bool {
+    ["no space left", "quota exceeded"].iter().any(|words| trouble.to_lowercase().contains(words))
 }

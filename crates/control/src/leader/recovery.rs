@@ -26,6 +26,8 @@ pub(crate) struct Recovery {
     /// Whether that was in the present one.
     has_taken_data: bool,
     until: Duration,
+    /// Whether partitions have moved without a handover since the cluster last had time to spare.
+    follows_failover: bool,
     /// How many producers that data epoch had, and how many have resumed in the present generation.
     producer_count: usize,
     resumed_count: usize,
@@ -33,10 +35,11 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// That of the next generation, which starts `now`.
-    pub(crate) fn next(&self, now: Duration) -> Self {
+    /// That of the next generation, which starts `now`. It `is_failover` if partitions move without a handover.
+    pub(crate) fn next(&self, now: Duration, is_failover: bool) -> Self {
         let time = if self.is_busy() { MAX_RECOVERY } else { Duration::ZERO };
-        Self { has_taken_data: false, until: now + time, resumed_count: 0, began_at: now, ..*self }
+        let follows_failover = is_failover || self.is_of_a_failover(now);
+        Self { has_taken_data: false, until: now + time, follows_failover, resumed_count: 0, began_at: now, ..*self }
     }
 
     /// Notes a data epoch that `took` so long, and began a `period` after the last.
@@ -65,6 +68,11 @@ impl Recovery {
 
     pub(crate) fn has_taken_data(&self) -> bool {
         self.has_taken_data
+    }
+
+    /// Whether the cluster is still recovering from a failover.
+    pub(crate) fn is_of_a_failover(&self, now: Duration) -> bool {
+        self.follows_failover && !self.is_over(now)
     }
 
     pub(crate) fn is_over(&self, now: Duration) -> bool {

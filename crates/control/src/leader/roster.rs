@@ -1,7 +1,7 @@
 //! The nodes that are connected to the leader, and which of them the next generation should have.
 //!
 //! A node is on the roster only if its store is the cluster's. A worker gets partitions only if it can use that store, the
-//! log and its disk ([`Health`]), and it and the others can dial each other ([`Reachability`]).
+//! log and its disk ([`Health`]), it and the others can dial each other ([`Reachability`]), and it isn't quarantined ([`Gate`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use seamline_core::{Epoch, Generation, Incarnation, PeerAddress, Scanner};
 
+use crate::leader::gate::{Census, Charge, Gate, Standing, Verdict};
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
-use crate::message::{Dials, FromLeader, Introduction, Role, StoreWait};
+use crate::message::{Dials, FromLeader, Introduction, Probe, Role, StoreWait};
 use crate::{Action, LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
@@ -24,6 +25,8 @@ pub(crate) struct Node {
     /// As of its last upload.
     pub(crate) store_wait: StoreWait,
     pub(crate) draining: bool,
+    /// Until when its second home counts as cold.
+    pub(crate) cold_until: Duration,
     /// The last commit that answered a `FLUSH` while it was no member.
     pub(crate) missed_flush: Epoch,
     first_generation: Option<Generation>,
@@ -48,6 +51,7 @@ pub(crate) struct Roster {
     /// From when on the workers that followed an earlier leader have had time to report their reads.
     readers_known_at: Duration,
     pub(crate) health: Health,
+    pub(crate) gate: Gate,
     reachability: Reachability,
 }
 
@@ -58,6 +62,7 @@ impl Roster {
         Self {
             nodes: BTreeMap::new(),
             health: Health::new(),
+            gate: Gate::default(),
             reachability: Reachability::default(),
             absent: BTreeMap::new(),
             readers_known_at: if has_commits { ABSENCE } else { Duration::ZERO },
@@ -68,7 +73,8 @@ impl Roster {
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction, is_expected: bool) {
         self.absent.remove(&introduction.name);
         if introduction.role != Role::Standby {
-            self.health.add(link, !is_expected);
+            let debts = self.gate.connected(&introduction.name, introduction.addresses.peer.incarnation);
+            self.health.add(link, !is_expected, debts);
         }
         if !is_expected && introduction.role == Role::Worker {
             self.reachability.add_newcomer(link);
@@ -85,6 +91,7 @@ impl Roster {
             trouble: None,
             store_wait: StoreWait::default(),
             draining: false,
+            cold_until: Duration::ZERO,
             missed_flush: Epoch::default(),
             first_generation: None,
             is_member: is_expected,
@@ -95,10 +102,11 @@ impl Roster {
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
-        self.health.remove(link);
+        let debts = self.health.remove(link);
         self.reachability.remove(link);
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
         if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role != Role::Standby) {
+            self.gate.disconnected(&node.introduction.name, debts);
             self.absent.insert(node.introduction.name, (node.reads, now));
         }
     }
@@ -124,6 +132,7 @@ impl Roster {
             node.first_generation.get_or_insert(generation);
             node.is_member = true;
             self.health.pardon(*member);
+            self.gate.enlist(&node.introduction.name);
         }
     }
 
@@ -168,7 +177,7 @@ impl Roster {
     pub(crate) fn announce_live_peers(&mut self, out: &mut Vec<Action>) {
         let (readers, cut_off) = (self.readers(), self.cut_off());
         let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
-        let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.health.is_quarantined(**link);
+        let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.is_quarantined(**link);
         let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(is_live).map(address)));
         let mut news = BTreeMap::<_, Vec<_>>::new();
         for &reader in &readers {
@@ -203,15 +212,47 @@ impl Roster {
         }
     }
 
-    /// Leaves out the workers that fail where others pass, for as long as they do, and returns their links.
-    pub(crate) fn exclude_quarantined(&mut self, now: Duration) -> Vec<LinkId> {
-        self.health.judge(&self.fit(), now)
+    /// The verdicts on workers that fail where others pass. Nothing has committed for the time `stalled_for`.
+    pub(crate) fn judge_probes(&mut self, now: Duration, stalled_for: Duration) -> Vec<(Probe, Verdict)> {
+        self.health.judge(&self.fit(), now, stalled_for)
+    }
+
+    pub(crate) fn census(&self, is_straggler: impl Fn(&str) -> bool) -> Census {
+        let standing = |(&link, node): (&LinkId, &Node)| {
+            let Introduction { name, zone, .. } = &node.introduction;
+            let upheld = self.gate.charge(name);
+            let charge = (self.health.is_suspect(link).then_some(Charge::FailedProbe))
+                .max(upheld)
+                .max(is_straggler(name).then_some(Charge::Straggling));
+            let counts = node.is_willing() && (node.is_member || upheld.is_some());
+            counts.then(|| (link, Standing { zone: zone.clone(), is_member: node.is_member, charge }))
+        };
+        Census(self.nodes.iter().filter_map(standing).collect())
+    }
+
+    /// Ends the quarantines of the workers that have passed their probes and served their time.
+    pub(crate) fn release(&mut self, now: Duration, census: &Census) {
+        for (_, node) in self.nodes.iter().filter(|(link, _)| self.health.owes(**link)) {
+            self.gate.prolong(now, &node.introduction.name);
+        }
+        let out_count = census.0.keys().filter(|link| self.is_quarantined(**link)).count();
+        self.gate.release(now, census.is_over_a_third(out_count));
+    }
+
+    /// A newcomer that owes probes is neither this nor fit.
+    pub(crate) fn is_quarantined(&self, link: LinkId) -> bool {
+        self.gate.quarantined_for(&self.nodes[&link].introduction.name).is_some()
+    }
+
+    /// Whether a worker may be given work.
+    fn is_fit(&self, link: LinkId) -> bool {
+        !self.health.owes(link) && !self.is_quarantined(link)
     }
 
     /// The workers that are willing and fit to own partitions.
     fn fit(&self) -> BTreeSet<LinkId> {
         let willing = self.nodes.iter().filter(|(_, node)| node.is_willing()).map(|(link, _)| *link);
-        willing.filter(|link| self.health.is_fit(*link)).collect()
+        willing.filter(|link| self.is_fit(*link)).collect()
     }
 
     pub(crate) fn links(&self, role: Role) -> Vec<LinkId> {
@@ -225,7 +266,7 @@ impl Roster {
 
     pub(crate) fn scanners(&self) -> Vec<Scanner> {
         let scanner = |(link, Node { introduction: node, draining, .. }): (&LinkId, &Node)| match node.role {
-            Role::Scanner { threads } if !draining && self.health.is_fit(*link) => {
+            Role::Scanner { threads } if !draining && self.is_fit(*link) => {
                 Some(Scanner { name: node.name.clone(), address: node.addresses.peer.clone(), threads })
             }
             _ => None,
@@ -248,8 +289,8 @@ impl Roster {
         let mut willing = Vec::from_iter(self.nodes.iter().filter(|(_, node)| node.is_willing()));
         willing.retain(|(link, node)| node.is_member || self.reachability.is_checked(**link));
         willing.sort_by_key(|(_, node)| &node.introduction.name);
-        if willing.iter().any(|(link, _)| self.health.is_fit(**link)) {
-            willing.retain(|(link, _)| self.health.is_fit(**link));
+        if willing.iter().any(|(link, _)| self.is_fit(**link)) {
+            willing.retain(|(link, _)| self.is_fit(**link));
         }
         willing.into_iter().map(|(link, _)| *link).collect()
     }
@@ -262,7 +303,8 @@ impl Roster {
 
     /// Why a worker is left out, if it is. `cut_off` is what [`Self::cut_off`] returns.
     pub(crate) fn fault(&self, link: LinkId, cut_off: &[LinkId]) -> Option<String> {
-        cut_off.contains(&link).then(|| self.describe_cuts(link)).or(self.health.fault(link).cloned())
+        let own = self.health.fault(link).or(self.gate.quarantined_for(&self.nodes[&link].introduction.name));
+        cut_off.contains(&link).then(|| self.describe_cuts(link)).or(own.cloned())
     }
 
     /// A worker's failed dials, for operators.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::leader::roster::Roster;
+use crate::message::Suspicion;
 use crate::{Action, LinkId, PROMISED_STALENESS};
 
 /// A shorter wait is no reason for a stall, as commits may be set to come seldom.
@@ -39,13 +40,18 @@ pub(crate) struct Stall {
     /// Why the last generation failed, if one has.
     pub(crate) failure: Option<String>,
     /// See [`Event::Symptom`](crate::Event::Symptom).
-    pub(crate) own_symptom: Option<String>,
+    pub(crate) own_symptom: Option<Suspicion>,
 }
 
 impl Stall {
     /// Notes that a commit has come, or that none is wanted.
     pub(crate) fn end(&mut self, now: Duration) {
         (self.since, self.told_at, self.failure) = (now, now, None);
+    }
+
+    /// For how long a commit has been wanted.
+    pub(crate) fn length(&self, now: Duration) -> Duration {
+        now - self.since
     }
 
     /// Whether [`Self::tell`] may have something to say.
@@ -73,7 +79,7 @@ impl Stall {
             Awaited::Epoch(workers) => describe_workers(workers, "to finish an epoch", roster),
             Awaited::Uploads(workers) => describe_workers(workers, "to write to the store", roster),
             Awaited::Log => {
-                let why = self.own_symptom.as_deref().unwrap_or("they are slow");
+                let why = self.own_symptom.as_ref().map_or("they are slow", |symptom| &symptom.why);
                 format!("the leader's requests to the store and the commit log: {why}")
             }
         };

@@ -5,7 +5,12 @@ use crate::message::{Reading, Transfer};
 
 impl Story {
     /// For so long, these workers send a reading every 300 ms, given the time since the first.
-    fn read(&mut self, names: &[&str], milliseconds: u64, reading: impl Fn(Duration) -> Reading) -> &mut Self {
+    pub(super) fn read(
+        &mut self,
+        names: &[&str],
+        milliseconds: u64,
+        reading: impl Fn(Duration) -> Reading,
+    ) -> &mut Self {
         for elapsed in (0..milliseconds).step_by(300).map(Duration::from_millis) {
             names.iter().for_each(|name| _ = self.say(name, ToLeader::Reading(reading(elapsed))));
             self.wait(300);
@@ -23,12 +28,12 @@ impl Story {
         self.wait(200)
     }
 
-    fn who_is_out(&self) -> String {
+    pub(super) fn who_is_out(&self) -> String {
         self.left_out.iter().copied().collect()
     }
 }
 
-fn paused(share: f64) -> impl Fn(Duration) -> Reading {
+pub(super) fn paused(share: f64) -> impl Fn(Duration) -> Reading {
     move |_| Reading::Pauses { least: share, most: share }
 }
 

@@ -91,6 +91,7 @@ fn any_form_of_drop_gets_past_a_commit_that_has_no_room_and_nothing_else_does() 
         let mut story = Story::running(true);
         let staging = Relation::new("big".into(), Vec::new(), Kind::Table { key: Vec::new() });
         story.command(Command::Stage(staging.into())).wait(1000).happen(Event::Reserve(true));
+        story.say("b", ToLeader::Trouble(Some("the store failed: No space left on device".into())));
         story.stall(UPLOADS).wait(1000).command(command).wait(6000);
         assert_eq!(story.trace.contains(&"free reserve".into()), is_drop, "{:?}", story.trace);
     }
@@ -102,6 +103,7 @@ fn the_cancel_of_an_undone_load_spares_the_relation_that_gets_its_id_next() {
         |name: &str| Command::Stage(Relation::new(name.into(), Vec::new(), Kind::Table { key: Vec::new() }).into());
     let mut story = Story::running(true);
     story.arrive("s", introduce("s", Role::Scanner { threads: 1 })).happen(Event::Reserve(true));
+    story.happen(symptom(Probe::object(0), "the store failed: Disk quota exceeded"));
     story.stall(|event| matches!(event, Event::Published(_))).command(Command::Flush).wait(1000);
     story.say("s", ToLeader::Command(0, stage("lost"), Epoch(u64::MAX))).lose("s").wait(2500);
     // This command waits for the next generation, as the cancel does once the commit is found to be stuck.
@@ -124,9 +126,7 @@ fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
     assert!(story.leader.reads(story.clock()).floor <= Epoch(1), "its objects may be collected");
 }
 
-/// A known issue. A drop waits behind a commit that the store is failing, and the generation is given up for it.
 #[test]
-#[should_panic(expected = "a recovery without cause")]
 fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
     let mut story = Story::running(true);
     story.create("t", None).wait(1000).happen(Event::Reserve(true));
@@ -134,4 +134,13 @@ fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
     let drop = Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false };
     story.stall(UPLOADS).wait(1000).command(drop).wait(6000);
     assert!(story.resume().wait(1000).generation == first, "a recovery without cause");
+}
+
+#[test]
+fn an_epoch_is_given_up_for_a_drop_only_if_it_hangs_while_the_store_answers() {
+    let mut story = Story::running(true);
+    let first = story.create("t", None).wait(1000).generation;
+    story.hang().say("a", pinged(false)).say("b", pinged(false)).drop_table("t", false).wait(60_000);
+    assert_eq!(story.say("a", pinged(true)).say("b", pinged(true)).wait(14_000).generation, first);
+    assert!(story.wait(2_000).generation > first);
 }

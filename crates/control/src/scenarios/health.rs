@@ -2,10 +2,9 @@ use seamline_core::ObjectName;
 
 use super::membership::starts;
 use super::*;
-use crate::message::Suspicion;
 
-const NEVER: u64 = 1_000_000;
-const OBJECT: Probe = Probe::ONE_OF_EACH[1];
+pub(super) const NEVER: u64 = 1_000_000;
+pub(super) const OBJECT: Probe = Probe::ONE_OF_EACH[1];
 
 fn read(sequence: u64) -> Probe {
     Probe::Read(ObjectName::new(Generation(1), 0, sequence))
@@ -19,7 +18,7 @@ pub(super) fn of_three() -> Story {
 
 impl Story {
     /// For so long, these workers say twice a second that a request like `probe` is overdue.
-    fn suspicion(&mut self, names: &[&str], probe: Probe, milliseconds: u64) -> &mut Self {
+    pub(super) fn suspicion(&mut self, names: &[&str], probe: Probe, milliseconds: u64) -> &mut Self {
         for _ in 0..milliseconds / 500 {
             for name in names {
                 self.say(name, ToLeader::Suspicions(vec![Suspicion { probe, why: "it is overdue".into() }]));
@@ -233,7 +232,7 @@ fn a_silent_link_and_failing_generations_are_checked_and_only_a_real_cut_leaves_
 #[test]
 fn each_kind_of_stall_is_explained() {
     let mut story = Story::running(true);
-    story.stall(LOG).happen(Event::Symptom(Some("etcd is down".into()))).wait(5_100);
+    story.stall(LOG).happen(symptom(Probe::Log, "etcd is down")).wait(5_100);
     let log = "the leader's requests to the store and the commit log: etcd is down";
     assert_eq!(story.warnings, [format!("no commit for 5 s: waiting for {log}")]);
 
@@ -252,9 +251,7 @@ fn each_kind_of_stall_is_explained() {
     assert!(story.warnings[0].ends_with("the last generation failed, as b reported: no luck"), "{:?}", story.warnings);
 }
 
-/// A known issue. One worker that passes a probe has any number left out that fail it, and then takes all their load.
 #[test]
-#[should_panic(expected = "most workers are left out")]
 fn a_store_that_is_too_slow_for_most_workers_has_at_most_a_third_left_out() {
     let mut story = of_three();
     story.connect("d").connect("e").connect("f").wait(5_000);

@@ -172,6 +172,18 @@ fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
 }
 
 #[test]
+fn a_leader_holds_on_for_longer_if_most_workers_have_trouble_with_the_same_service() {
+    let store = Probe::object(0);
+    for (own, workers, last_word) in
+        [(store, &["a", "b"][..], 20_900), (store, &["a"], 2_900), (Probe::Log, &["a", "b"], 2_900)]
+    {
+        let mut story = Story::running(true);
+        story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).happen(symptom(own, "it fails"));
+        assert_eq!(story.suspicion(workers, store, 30_000).reassured_at.as_millis(), last_word);
+    }
+}
+
+#[test]
 fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
     let mut story = Story::running(true);
     let from = |floor| ToLeader::Reads(Reads { floor: Epoch(floor), ..Reads::default() });
@@ -240,7 +252,7 @@ fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
     assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
 }
 
-const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(..)));
+pub(super) const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(..)));
 
 #[test]
 fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {

@@ -5,6 +5,7 @@ mod admission;
 mod barriers;
 mod fail_slow;
 mod failures;
+mod gate;
 mod health;
 mod indexes;
 mod membership;
@@ -26,7 +27,7 @@ use seamline_core::{
     SqlState, Upload,
 };
 
-use super::message::{Dials, Need, Probe, Progress, Role, Warmth};
+use super::message::{Dials, Need, Probe, Progress, Role, Suspicion, Warmth};
 use super::*;
 
 const NOWHERE: Extent = Extent { object: ObjectName::new(Generation(0), 0, 0), offset: 0, len: 0, checksum: 0 };
@@ -454,6 +455,11 @@ impl Story {
 /// The epoch that the event says a worker has run.
 fn ran(event: &Event) -> Option<Epoch> {
     if let Event::Heard(_, ToLeader::Progress(_, Progress::Ran(epoch, _))) = event { Some(*epoch) } else { None }
+}
+
+/// The leader's own requests, which are like `probe`, fail.
+fn symptom(probe: Probe, why: &str) -> Event {
+    Event::Symptom(Some(Suspicion { probe, why: why.into() }))
 }
 
 fn pinged(has_passed: bool) -> ToLeader {

@@ -73,7 +73,7 @@ fn a_busy_cluster_hands_over_between_two_of_its_regular_data_epochs() {
 }
 
 /// Has worker `b` take 4 s for each of so many uploads.
-fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
+pub(super) fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
     let of_b = |event: &Event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(1), _));
     (0..count).for_each(|_| {
         story.stall(of_b).wait(5_000);

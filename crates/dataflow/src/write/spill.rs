@@ -95,7 +95,11 @@ pub(super) struct Spill {
 
 impl Spill {
     pub fn new(host: &Host, state: &State) -> Self {
-        Self { writer: state.run_writer(), held_bytes: Arc::default(), max_bytes: 2 * host.tuning.put_bytes }
+        Self {
+            writer: state.run_writer().for_spills(),
+            held_bytes: Arc::default(),
+            max_bytes: 2 * host.tuning.put_bytes,
+        }
     }
 
     /// Adds a `part` to some changes, and spills them if too much is held.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use seamline_control::message::{FromLeader, Progress, ToLeader};
+use seamline_control::message::{FromLeader, Probe, Progress, Suspicion, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
 use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
 use seamline_dataflow::{PhysicalPlanner, replan};
@@ -233,8 +233,9 @@ impl Coordinator {
     async fn report_symptoms(&self, events: &mpsc::Sender<Input>) -> Infallible {
         loop {
             sleep(SYMPTOMS_EVERY).await;
-            let symptom = self.environment.log.symptom().or(self.bucket.symptom());
-            let _ = events.send((Event::Symptom(symptom.map(|it| it.why)), None)).await;
+            let of_log = self.environment.log.symptom().map(|it| Suspicion { probe: Probe::Log, why: it.why });
+            let of_store = self.bucket.symptom().map(|it| Suspicion { probe: Probe::object(it.bytes), why: it.why });
+            let _ = events.send((Event::Symptom(of_log.or(of_store)), None)).await;
         }
     }
 

@@ -59,6 +59,10 @@ impl Coordinator {
             let watch_log = async {
                 let mut looks = if has_led { LOOKS_AT_A_SUCCESSOR } else { LOOKS };
                 while latest.borrow().leader == leader {
+                    // The leader speaks only to a standby that has stored its proof, so its silence says nothing while that fails.
+                    if self.bucket.symptom().is_some() && !self.is_admitted_by(&latest.borrow()) {
+                        quiet_looks.store(0, Ordering::Relaxed);
+                    }
                     let count = quiet_looks.fetch_add(1, Ordering::Relaxed);
                     if count >= looks {
                         let (entry, began) = (latest.borrow().clone(), Instant::now());
@@ -100,6 +104,10 @@ impl Coordinator {
                 return Ok(entry);
             }
         }
+    }
+
+    fn is_admitted_by(&self, entry: &Entry) -> bool {
+        self.environment.credentials.present().timeline == Some(entry.timeline)
     }
 
     /// Whether it reaches any node that `entry` names, or else the leader that has written it shows no sign of life.

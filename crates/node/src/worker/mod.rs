@@ -31,6 +31,7 @@ mod snapshots;
 mod source_writer;
 mod status;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -104,6 +105,7 @@ struct Shared {
     prefetch_source: Mutex<prefetch::Source>,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
+    is_second_home_cold: AtomicBool,
     draining: CancellationToken,
     released: CancellationToken,
     /// See [`Worker::failure`].
@@ -148,6 +150,7 @@ impl Worker {
             warming: Mutex::default(),
             prefetch_source: Mutex::default(),
             second_home: watch::Sender::default(),
+            is_second_home_cold: AtomicBool::new(false),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
             failure: watch::Sender::new(None),

@@ -11,6 +11,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,6 +30,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 /// The most bytes that a second home fetches of one commit. One that is far behind would otherwise spend minutes on runs that
 /// merges have replaced, and keep those from the collector.
 const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
+/// A second home that lacks more bytes is cold: a failover to it would wait for the bucket for seconds.
+const COLD_BYTES: u64 = 128 << 20;
 /// A fetch that takes no longer has kept up with the commits.
 const QUICK: Duration = Duration::from_secs(1);
 /// A fetch of no more bytes takes as long as the bucket's latency makes it, which no warming would shorten.
@@ -138,6 +141,7 @@ impl Shared {
         let mut named = self.second_home.subscribe();
         loop {
             let partitions = named.borrow_and_update().clone();
+            self.is_second_home_cold.fetch_and(!partitions.is_empty(), Ordering::Relaxed);
             tokio::select! {
                 biased;
                 _ = named.changed() => {}
@@ -148,11 +152,11 @@ impl Shared {
 
     async fn follow_partitions(&self, prefetcher: &mut Prefetcher, partitions: &[Partition]) -> Infallible {
         // That keeps what it has of them already, from before a restart or from having owned them. Commits would sweep it out.
-        let _ = self.prefetch(prefetcher, partitions, 0).await;
+        let _ = self.fetch_second_home(prefetcher, partitions, 0).await;
         sleep(FIRST_PAUSE).await;
         loop {
             let began = Instant::now();
-            match self.prefetch(prefetcher, partitions, MAX_FOLLOWED_BYTES).await {
+            match self.fetch_second_home(prefetcher, partitions, MAX_FOLLOWED_BYTES).await {
                 Ok((commit, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
                     tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len());
                     if left_bytes == 0 {
@@ -163,6 +167,17 @@ impl Shared {
             }
             sleep_until(began + PAUSE).await;
         }
+    }
+
+    async fn fetch_second_home(
+        &self,
+        prefetcher: &mut Prefetcher,
+        partitions: &[Partition],
+        max_bytes: u64,
+    ) -> Result<(Epoch, Fetched)> {
+        let (commit, fetched) = self.prefetch(prefetcher, partitions, max_bytes).await?;
+        self.is_second_home_cold.store(fetched.left_bytes > COLD_BYTES, Ordering::Relaxed);
+        Ok((commit, fetched))
     }
 
     /// Fetches `partitions` as of the latest commit, whose epoch it returns.

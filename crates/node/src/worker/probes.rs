@@ -2,6 +2,7 @@
 //!
 //! Probes run on the network's runtime, so a worker that is merely busy passes them.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use seamline_control::message::{Probe, Suspicion, ToLeader};
@@ -29,6 +30,9 @@ impl Shared {
         ];
         leader.post(&ToLeader::Suspicions(suspicions.into_iter().flatten().collect()));
         leader.post(&ToLeader::Trouble(store.bucket().trouble()));
+        if self.is_second_home_cold.load(Ordering::Relaxed) {
+            leader.post(&ToLeader::SecondHomeIsCold);
+        }
         self.environment.silences.take().into_iter().for_each(|peer| leader.post(&ToLeader::Silence(peer)));
     }
 

@@ -15,7 +15,10 @@ use crate::{ArrangementId, Block, Key, Layout, Pool, Trace};
 
 /// Stores runs that are not yet part of any arrangement. Their objects are spared for as long as their traces live.
 #[derive(Clone)]
-pub struct RunWriter(Arc<Shared>);
+pub struct RunWriter {
+    shared: Arc<Shared>,
+    errand: Errand,
+}
 
 /// Rows to be added up and stored.
 #[derive(Clone)]
@@ -29,6 +32,11 @@ pub struct Bulk {
 }
 
 impl RunWriter {
+    /// The same, for runs that an epoch waits for. Their uploads are urgent, and so count in judging the worker's path to the store.
+    pub fn for_spills(self) -> Self {
+        Self { errand: Errand::Spill, ..self }
+    }
+
     /// Stores each sum as one layer, with a run for each of its shards.
     ///
     /// Finding a run's pages and appending them to objects is sequential. So the nth shards of all sums are a task of their
@@ -46,9 +54,9 @@ impl RunWriter {
             }
         }
         let tasks = Vec::from_iter(shards.into_iter().map(|shard| {
-            let (shared, (indices, parts)): (_, (Vec<_>, _)) = (self.0.clone(), shard.into_iter().unzip());
-            let writing =
-                async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, Errand::Ingest).await };
+            let (Self { shared, errand }, (indices, parts)): (_, (Vec<_>, _)) =
+                (self.clone(), shard.into_iter().unzip());
+            let writing = async move { shared.objects.write_ranges(&shared.objects.store.cold(), parts, errand).await };
             (indices, Pool::current().run(writing))
         }));
         let mut layers = vec![Vec::<Arc<Run>>::new(); sums.len()];
@@ -65,7 +73,7 @@ impl RunWriter {
 impl State {
     /// A writer of runs for [`Self::ingest`].
     pub fn run_writer(&self) -> RunWriter {
-        RunWriter(self.shared.clone())
+        RunWriter { shared: self.shared.clone(), errand: Errand::Ingest }
     }
 
     /// Adds stored runs to an arrangement, as changes of `epoch`.

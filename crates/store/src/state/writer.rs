@@ -42,6 +42,8 @@ pub(super) enum Errand {
     Flush,
     /// Its runs are to be [ingested](super::ingest).
     Ingest,
+    /// The same, by an epoch that waits for them.
+    Spill,
     /// It runs as fast as its caller's threads allow.
     Merge,
     /// Its pages need [`Fuel`] or idle time.
@@ -272,13 +274,14 @@ impl Writer<'_> {
         if is_merge {
             self.wait_for_uploads(0).await?;
         }
-        if is_merge || self.errand == Errand::Ingest && store.bucket().is_remote() {
+        if is_merge || matches!(self.errand, Errand::Ingest | Errand::Spill) && store.bucket().is_remote() {
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
         if is_vital {
             seal(&mut bytes);
         }
-        let bucket = if self.errand == Errand::Flush { store.bucket().clone() } else { store.bucket().in_background() };
+        let is_awaited = matches!(self.errand, Errand::Flush | Errand::Spill);
+        let bucket = if is_awaited { store.bucket().clone() } else { store.bucket().in_background() };
         let (name, bytes, stored) = (*name, Bytes::from(bytes), self.objects.stored.clone());
         // Documents follow the rows, and are never read from the disk cache.
         let rows = self.lengths.get(&name).map(|&len| bytes.slice(..len as usize));

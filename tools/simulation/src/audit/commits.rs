@@ -39,6 +39,17 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// Whether a named relation that depends on any of these `ids` is in its catalog, or was created on the way to that.
+    pub fn has_had_reader_of(&self, ids: &[Option<RelationId>]) -> bool {
+        let created = self.definitions.iter().filter_map(|definition| match definition {
+            Definition::Create(_, relation) => Some(relation),
+            _ => None,
+        });
+        let named = self.catalog.iter().map(|(_, relation)| &**relation).chain(created).filter(|it| it.is_named());
+        let inputs = named.flat_map(|it| it.upstream().into_iter().chain(it.view().and_then(|view| view.replaces)));
+        inputs.flat_map(|input| self.catalog.with_all_upstream(input)).any(|id| ids.contains(&Some(id)))
+    }
+
     pub fn id_of(&self, table: Table) -> Option<RelationId> {
         Some(self.catalog.iter().find(|(_, it)| Table::named(&it.name) == Some(table))?.0)
     }
@@ -112,6 +123,7 @@ impl Audit {
         }
         self.ledger.check_catalog(&catalog);
         let last = self.latest();
+        self.suspects.check(last.as_ref().map(|last| (&last.commit, last.at)), &commit, &self.placement.zones);
         self.placement.check(last.as_ref().map(|last| &last.commit), &commit);
         let first = last.as_ref().map_or(Epoch(0), |last| last.commit.epoch.next());
         let definitions = self.steps.definitions(commit.generation, first..=epoch);

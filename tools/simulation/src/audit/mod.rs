@@ -5,14 +5,16 @@
 //! * Each epoch of each unfinished view must keep the backfill's invariant ([`steps`]).
 //! * Nothing that is needed may be deleted ([`objects`]).
 //! * Second homes must be in other zones, and get the partitions that can't wait for a cache ([`placement`]).
+//! * At most a third of the workers may be out on suspicion ([`suspects`]).
 
 mod commits;
 mod evolution;
 mod indexes;
 pub mod ledger;
 mod objects;
-mod placement;
+pub mod placement;
 mod steps;
+pub mod suspects;
 mod upgrades;
 
 use std::collections::BTreeMap;
@@ -39,6 +41,7 @@ pub type Actor = (&'static str, Option<SystemTime>);
 pub struct Audit {
     pub ledger: Ledger,
     pub placement: placement::Placement,
+    suspects: suspects::Suspects,
     /// Reads the bucket without delays or faults.
     host: Host,
     _runtime: Runtime,
@@ -81,6 +84,7 @@ impl Audit {
         Self {
             ledger,
             placement: Default::default(),
+            suspects: Default::default(),
             host,
             _runtime: runtime,
             log: CommitLog::new(register.clone()),

@@ -42,3 +42,9 @@ impl Placement {
         }
     }
 }
+
+/// Whether no member has over one partition more than another.
+pub fn has_even_shares(commit: &Commit) -> bool {
+    let shares = || (0..commit.members.len()).map(|worker| commit.ownership.partitions_of(worker).count());
+    shares().max() <= shares().min().map(|least| least + 1)
+}

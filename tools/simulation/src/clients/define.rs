@@ -216,8 +216,10 @@ impl Session {
                     .since(before)
                     .any(|at| ids.iter().flatten().any(|&id| at.catalog.get(id).is_some_and(|it| it.is_ready())));
                 let was_ready = view.is_ready() || has_been_ready && Mark::WorkStalled.count() > 0;
-                let has_readers = outcome.notices.iter().any(|notice| notice.ends_with("created on it"));
-                let was_too_late = is_cancel && (was_ready || has_readers) && outcome.relations.is_empty();
+                // A cancel leaves a view that another reads, but it must end its backfill.
+                let is_kept_for_reader =
+                    view.failure().is_some() && audit.since(before).any(|at| at.has_had_reader_of(&ids));
+                let was_too_late = is_cancel && (was_ready || is_kept_for_reader) && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
             None => _ = audit.ledger.relations.insert(stem(&name), Life::Dead),

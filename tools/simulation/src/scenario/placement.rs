@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{FAILOVER, Scenario, TIMEOUT};
+use crate::audit::placement::has_even_shares;
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::world::Trouble;
@@ -84,6 +85,33 @@ impl Scenario {
         mark.hit();
     }
 
+    /// Whatever ails most workers but lets commits go on, two thirds of them stay. Once it ends, each gets its share back and every
+    /// view is fresh or refused, although the producers go on.
+    pub(super) fn ail_in_numbers(&mut self) {
+        let (world, mut workers) = (self.cluster.world, self.cluster.workers());
+        let least = workers.len() - (workers.len() + 1) / 3;
+        let most_stay = |_: &Self| {
+            assert!(
+                world.audit().latest().expect("a commit").commit.members.len() >= least,
+                "over a third are left out"
+            );
+        };
+        workers.remove(dice::within(0..workers.len()));
+        let trouble = dice::pick(&[Trouble::Unpingable as fn(Name) -> Trouble, Trouble::SlowUploads]);
+        let gap = dice::pick(&[Duration::ZERO, FAILOVER / 2, FAILOVER / 2]);
+        for worker in workers {
+            world.afflict(trouble(worker), EVER);
+            self.work_for(gap, most_stay);
+        }
+        self.work_for(FAILOVER, most_stay);
+        world.heal();
+        self.is_under_load = true;
+        self.await_even_shares();
+        self.finish_backfills();
+        self.is_under_load = false;
+        Mark::MostWorkersAiled.hit();
+    }
+
     pub(super) fn lose_a_zone(&mut self) {
         let (world, workers) = (self.cluster.world, self.cluster.workers());
         let zones = world.audit().placement.zones.clone();
@@ -98,12 +126,14 @@ impl Scenario {
         }
     }
 
-    fn await_even_shares(&mut self) {
-        let (world, workers) = (self.cluster.world, self.cluster.workers());
-        self.release_until("shares are even", 3 * TIMEOUT, |_| {
-            let ownership = world.audit().latest().expect("a commit").commit.ownership.clone();
-            let shares = || (0..workers.len()).map(|worker| ownership.partitions_of(worker).count());
-            shares().max() <= shares().min().map(|least| least + 1)
-        });
+    pub(super) fn await_even_shares(&mut self) {
+        self.release_until("shares are even", 3 * TIMEOUT, Self::are_shares_even);
+    }
+
+    /// Whether all workers that are up are members, and have even shares.
+    pub(super) fn are_shares_even(&self) -> bool {
+        let latest = self.cluster.world.audit().latest().expect("a commit");
+        latest.commit.members.iter().map(|member| member.name.as_str()).eq(self.cluster.workers())
+            && has_even_shares(&latest.commit)
     }
 }

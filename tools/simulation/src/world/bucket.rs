@@ -77,6 +77,8 @@ impl ObjectStore for Objects {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if !options.head {
             self.refuse(Ailment::Unreadable, path).await?;
+        } else if path.as_ref() == "probe" && self.0.world.has(Trouble::Unpingable(self.0.name)) {
+            std::future::pending::<()>().await;
         }
         let (world, path) = (self.0.world, path.clone());
         let is_coordinator = COORDINATORS.contains(&self.0.name);

@@ -14,12 +14,9 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-use self::stragglers::{FULL_WEIGHT, Stragglers, Weight};
 pub(crate) use self::stragglers::{Reweighing, excuse_store_waits};
+use self::stragglers::{Stragglers, Weight};
 use self::zones::Zone;
-
-/// The part by which shares may be off while there is a straggler. It sheds partitions as in a failover, which is no more exact.
-const STRAGGLER_TOLERANCE: f64 = 0.125;
 
 /// The names of some workers, in the order of their indexes, and their partitions.
 pub(crate) type Members<'a> = (&'a [&'a str], &'a Ownership);
@@ -42,10 +39,9 @@ impl Placer {
         Self { has_second_homes, ..Self::default() }
     }
 
-    /// Notes that a worker has connected. It may be on another machine than before, and counts as one at full speed.
+    /// Notes that a worker has connected.
     pub(crate) fn meet(&mut self, name: &str, zone: Option<String>) {
         self.zones.insert(name.to_owned(), zone);
-        self.stragglers.forget(name);
     }
 
     /// Notes where these workers are, for when they have been away.
@@ -107,13 +103,7 @@ impl Placer {
 
     /// Whether each worker's share is within one partition of its due.
     pub(crate) fn is_balanced(&self, members: Members) -> bool {
-        let weights = self.weights(members.0);
-        let (partitions, total_weight) = (members.1.partition_count(), weights.iter().sum::<Weight>());
-        let tolerance = if total_weight < FULL_WEIGHT * weights.len() { STRAGGLER_TOLERANCE } else { 0.0 };
-        shares(members).into_iter().zip(weights).all(|(share, weight)| {
-            let due = (partitions * weight) as f64 / total_weight as f64;
-            (share as f64 - due).abs() < 1.0 + due * tolerance && (share > 0 || due < 1.0)
-        })
+        self.stragglers.is_balanced(members)
     }
 
     fn zones(&self, names: &[&str]) -> Vec<Zone<'_>> {

@@ -8,9 +8,15 @@
 //! **Why shares don't go back and forth.** A worker's time grows at most in proportion to its share, as some of it is fixed. Weight
 //! is given back only as far as that proportion leaves the time at [`TARGET`] of the limit. So at a steady speed nobody becomes a
 //! straggler twice. One whose speed does change waits twice as long for its weight each time.
+//!
+//! **Why a mended worker gets all of it back.** Its time is then no more than the median, which is under the target, although it may be
+//! nearly all fixed. Whoever is under the target gets one [`MIN_STEP`] at least, which stays within the limit. Chance makes some commits
+//! slow, but each of those takes back only its own part of the wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use seamline_core::{Incarnation, WorkerIndex};
 
 use super::Members;
 use crate::message::StoreWait;
@@ -35,19 +41,28 @@ const MIN_STEP: f64 = 1.25;
 /// How long a straggler is watched before it gets weight back, at first and at most.
 const MIN_PROBATION: Duration = Duration::from_secs(15);
 const MAX_PROBATION: Duration = Duration::from_secs(16 * 60);
+/// How many of a straggler's latest commits with time to spare decide its next weight.
+const QUICK_COMMITS: usize = 15;
+/// The part by which shares may be off while there is a straggler. It sheds partitions as in a failover, which is no more exact.
+const TOLERANCE: f64 = 0.125;
 
 #[derive(Default)]
 pub(crate) struct Stragglers {
     records: BTreeMap<String, Record>,
+    /// When the last commit was observed.
+    observed_at: Duration,
 }
 
 struct Record {
+    process: Option<Incarnation>,
     weight: Weight,
     /// Its slow commits in a row: the slowness of each, and the weight that would have made its time the median.
     slow_commits: Vec<(f64, f64)>,
     probation: Duration,
-    /// Its commits in a row with time to spare: when each was, and the weight that it has shown the worker to be fit for.
-    quick_commits: Vec<(Duration, f64)>,
+    /// The time of its commits with time to spare, less that of the others. It gets weight back when this reaches its probation.
+    credit: Duration,
+    /// The weight that each of its latest commits with time to spare has shown it to be fit for.
+    quick_commits: Vec<f64>,
     /// When it last got weight back, unless it has lost some since.
     restored_at: Option<Duration>,
 }
@@ -55,8 +70,12 @@ struct Record {
 /// A change of one worker's weight.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Reweighing {
-    /// It is a straggler, which this tells the operator.
-    Lowered(String),
+    /// A proposal, for the [gate](crate::leader::gate), to give a straggler this weight.
+    Lower {
+        worker: WorkerIndex,
+        weight: Weight,
+        why: String,
+    },
     Raised,
 }
 
@@ -103,11 +122,36 @@ impl Stragglers {
     pub(crate) fn put_on_trial(&mut self, name: &str, (members, ownership): Members) {
         let weight = (FULL_WEIGHT * members.len()).div_ceil(ownership.partition_count()).clamp(MIN_WEIGHT, FULL_WEIGHT);
         let record = self.records.entry(name.to_owned()).or_default();
-        *record = Record { weight, probation: record.probation, ..Record::default() };
+        *record = Record { weight, process: record.process, probation: record.probation, ..Record::default() };
     }
 
-    pub(super) fn forget(&mut self, name: &str) {
-        self.records.remove(name);
+    /// Notes that a worker has connected. A new process may be on another machine, so it has its whole weight; but its probation stays.
+    pub(crate) fn meet(&mut self, name: &str, process: Incarnation) {
+        let record = self.records.entry(name.to_owned()).or_default();
+        if record.process.replace(process) != Some(process) && record.weight < FULL_WEIGHT {
+            record.raise(self.observed_at, FULL_WEIGHT);
+        }
+    }
+
+    /// Carries out a [`Reweighing::Lower`].
+    pub(crate) fn lower(&mut self, now: Duration, name: &str, weight: Weight) {
+        let record = self.records.entry(name.to_owned()).or_default();
+        if let Some(then) = record.restored_at.take() {
+            let is_relapse = now < then + MAX_PROBATION;
+            record.probation = if is_relapse { MAX_PROBATION.min(2 * record.probation) } else { MIN_PROBATION };
+        }
+        *record = Record { weight, process: record.process, probation: record.probation, ..Record::default() };
+    }
+
+    /// Whether each worker's share is within one partition of its due.
+    pub(super) fn is_balanced(&self, members: Members) -> bool {
+        let weights = Vec::from_iter(members.0.iter().map(|name| self.weight(name)));
+        let (partitions, total_weight) = (members.1.partition_count(), weights.iter().sum::<Weight>());
+        let tolerance = if total_weight < FULL_WEIGHT * weights.len() { TOLERANCE } else { 0.0 };
+        super::shares(members).into_iter().zip(weights).all(|(share, weight)| {
+            let due = (partitions * weight) as f64 / total_weight as f64;
+            (share as f64 - due).abs() < 1.0 + due * tolerance && (share > 0 || due < 1.0)
+        })
     }
 
     /// Takes each member's time for a commit, unless that shows nothing of its speed. What has been `excused` from it
@@ -120,18 +164,21 @@ impl Stragglers {
         excused: &[Duration],
     ) -> Vec<Reweighing> {
         let (names, shares) = (members.0, super::shares(members));
+        // An outage is no time in which anybody has been watched.
+        let elapsed = (now - std::mem::replace(&mut self.observed_at, now)).min(crate::PROMISED_STALENESS);
         let is_at_full_speed = |worker: &usize| self.weight(names[*worker]) == FULL_WEIGHT && shares[*worker] > 0;
         let at_full_speed = Vec::from_iter((0..names.len()).filter(is_at_full_speed));
         if at_full_speed.is_empty() {
             // Those that they were slower than have gone.
-            self.records.clear();
+            self.records.values_mut().for_each(|it| *it = Record { process: it.process, ..Record::default() });
             return vec![Reweighing::Raised];
         }
         let mut timed = Vec::from_iter(at_full_speed.into_iter().filter_map(|it| Some((times[it]?, shares[it]))));
         timed.sort();
         let Some(&(median, its_share)) = timed.get(timed.len().saturating_sub(1) / 2) else { return Vec::new() };
-        let mut changes = Vec::new();
-        for (((&name, &time), share), &excused) in names.iter().zip(times).zip(shares).zip(excused) {
+        let (mut changes, is_balanced) = (Vec::new(), self.is_balanced(members));
+        for (worker, &name) in names.iter().enumerate() {
+            let (time, share, excused) = (times[worker], shares[worker], excused[worker]);
             let Some(time) = time else {
                 self.records.entry(name.to_owned()).and_modify(|record| record.slow_commits.clear());
                 continue;
@@ -139,17 +186,25 @@ impl Stragglers {
             let weight_for = |partitions: f64| partitions.max(1.0) * FULL_WEIGHT as f64 / its_share as f64;
             let fit_to_take =
                 |allowed: Duration, time| weight_for(share.max(1) as f64 * allowed.div_duration_f64(time));
-            if time > limit(median) {
-                let record = self.records.entry(name.to_owned()).or_default();
-                if record.was_slow(now, SLOWNESS * time.div_duration_f64(limit(median)), fit_to_take(median, time)) {
-                    let weight = record.weight;
-                    changes.push(Reweighing::Lowered(format!(
-                        "{name} takes {time:.1?} for a commit where others take {median:.1?}, and keeps {weight}% of a share"
-                    )));
+            let (record, target) = (self.records.entry(name.to_owned()).or_default(), limit(median).mul_f64(TARGET));
+            if time + excused > target {
+                record.credit = record.credit.saturating_sub(elapsed);
+            } else if record.had_time_to_spare(elapsed, fit_to_take(target, time + excused)) {
+                // Until its share has followed its weight, its time says nothing of a larger one.
+                let (earned, least) =
+                    (record.earned_weight(), FULL_WEIGHT.min((record.weight as f64 * MIN_STEP) as Weight));
+                if is_balanced || earned >= least {
+                    record.raise(now, earned.max(least));
+                    changes.push(Reweighing::Raised);
                 }
-            } else if let Some(record) = self.records.get_mut(name) {
-                let weight = fit_to_take(limit(median).mul_f64(TARGET), time + excused);
-                changes.extend(record.kept_up(now, weight).then_some(Reweighing::Raised));
+            }
+            if time <= limit(median) {
+                record.slow_commits.clear();
+            } else if let Some(weight) =
+                record.was_slow(SLOWNESS * time.div_duration_f64(limit(median)), fit_to_take(median, time))
+            {
+                let why = format!("it takes {time:.1?} for a commit where others take {median:.1?}");
+                changes.push(Reweighing::Lower { worker, weight, why });
             }
         }
         changes
@@ -159,9 +214,11 @@ impl Stragglers {
 impl Default for Record {
     fn default() -> Self {
         Self {
+            process: None,
             weight: FULL_WEIGHT,
             slow_commits: Vec::new(),
             probation: MIN_PROBATION,
+            credit: Duration::ZERO,
             quick_commits: Vec::new(),
             restored_at: None,
         }
@@ -169,40 +226,46 @@ impl Default for Record {
 }
 
 impl Record {
-    /// Notes a slow commit, which shows the worker to be fit for `weight`. Returns whether its own is lowered.
-    fn was_slow(&mut self, now: Duration, slowness: f64, weight: f64) -> bool {
-        self.quick_commits.clear();
+    /// Notes a slow commit, which shows the worker to be fit for `weight`. Returns the weight that it should have, if that is lower.
+    fn was_slow(&mut self, slowness: f64, weight: f64) -> Option<Weight> {
         self.slow_commits.push((slowness, weight));
         if self.slow_commits.len() < 2 || self.slow_commits.iter().map(|it| it.0).product::<f64>() < EVIDENCE {
-            return false;
+            return None;
         }
         let weight = self.slow_commits.drain(..).map(|(_, weight)| weight).fold(MIN_WEIGHT as f64, f64::max);
-        if weight * MIN_STEP > self.weight as f64 {
-            return false;
-        }
-        if let Some(then) = self.restored_at.take() {
-            let is_relapse = now < then + MAX_PROBATION;
-            self.probation = if is_relapse { MAX_PROBATION.min(2 * self.probation) } else { MIN_PROBATION };
-        }
-        self.weight = weight as Weight;
-        true
+        (weight * MIN_STEP <= self.weight as f64).then_some(weight as Weight)
     }
 
-    /// The same for any other commit. Returns whether its weight is raised.
-    fn kept_up(&mut self, now: Duration, weight: f64) -> bool {
-        self.slow_commits.clear();
-        let weight = if weight * MIN_STEP < FULL_WEIGHT as f64 { weight } else { FULL_WEIGHT as f64 };
-        if self.weight == FULL_WEIGHT || weight < (self.weight as f64 * MIN_STEP).min(FULL_WEIGHT as f64) {
-            self.quick_commits.clear();
+    /// Notes a commit under the target, the `elapsed` time after the last. Returns whether the worker has waited long enough for more
+    /// weight. Only its first raise waits for the whole probation.
+    fn had_time_to_spare(&mut self, elapsed: Duration, weight: f64) -> bool {
+        if self.weight == FULL_WEIGHT {
             return false;
         }
-        self.quick_commits.push((now, weight));
-        let is_due = now >= self.quick_commits[0].0 + self.probation;
-        if is_due {
-            let mut weights = Vec::from_iter(self.quick_commits.drain(..).map(|(_, weight)| weight as Weight));
-            weights.sort();
-            (self.weight, self.restored_at) = (weights[(weights.len() - 1) / 2], Some(now));
+        if self.quick_commits.len() == QUICK_COMMITS {
+            self.quick_commits.remove(0);
         }
-        is_due
+        // The time before its first may have been spent with another share.
+        self.credit += if self.quick_commits.is_empty() { Duration::ZERO } else { elapsed };
+        self.quick_commits.push(weight);
+        self.credit >= if self.restored_at.is_some() { MIN_PROBATION } else { self.probation }
+    }
+
+    /// The median of the weights that it has been fit for, or all if less than a step would be left.
+    fn earned_weight(&self) -> Weight {
+        let mut weights = self.quick_commits.clone();
+        weights.sort_by(f64::total_cmp);
+        let median = weights[(weights.len() - 1) / 2];
+        if median * MIN_STEP < FULL_WEIGHT as f64 { median as Weight } else { FULL_WEIGHT }
+    }
+
+    fn raise(&mut self, now: Duration, weight: Weight) {
+        *self = Self {
+            weight,
+            process: self.process,
+            probation: self.probation,
+            restored_at: Some(now),
+            ..Self::default()
+        };
     }
 }

@@ -238,7 +238,10 @@ impl Race {
             for change in self.placer.stragglers.observe(self.now, before.members(), &times, &excused) {
                 self.cluster.ownership = match change {
                     Reweighing::Raised => self.placer.share_evenly(before.members(), &before.names),
-                    Reweighing::Lowered(_) => self.placer.fail_over(before.members(), &before.names).unwrap(),
+                    Reweighing::Lower { worker, weight, .. } => {
+                        self.placer.stragglers.lower(self.now, before.names[worker], weight);
+                        self.placer.fail_over(before.members(), &before.names).unwrap()
+                    }
                 };
                 assert!(change == Reweighing::Raised || before.cold_owners(&self.cluster).is_empty());
                 assert!(self.cluster.has_one_arc_each() && self.placer.is_balanced(self.cluster.members()));
@@ -269,6 +272,21 @@ fn a_straggler_sheds_only_to_warm_caches_and_then_keeps_its_share_until_it_recov
             assert_eq!(race.run(50, |_| 1.0).share(1), 1.0, "{case:?}");
         }
     }
+}
+
+#[test]
+fn a_mended_straggler_gets_its_share_back_although_a_smaller_one_saves_it_little() {
+    let mut race = Race::new(6, 0.9);
+    assert!(race.run(30, |worker| if worker == 1 { 8.0 } else { 2.0 }).share(1) < 0.3);
+    assert_eq!(race.run(150, |_| 2.0).share(1), 1.0);
+}
+
+#[test]
+fn a_mended_straggler_gets_its_share_back_although_every_seventh_commit_is_slow() {
+    let mut race = Race::new(6, 0.3);
+    assert!(race.run(30, second_worker_takes(5.0)).share(1) < 0.3);
+    (0..20).for_each(|_| _ = race.run(6, |_| 1.0).run(1, second_worker_takes(6.0)));
+    assert_eq!(race.share(1), 1.0);
 }
 
 #[test]
