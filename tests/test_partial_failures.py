@@ -18,7 +18,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, shows_bug, until
+from harness import PATIENCE_S, RESUME_S, Cluster, Stream, in_background, patiently, seconds_until, until
 from harness.bucket import Bucket, etcd
 from harness.cluster import BINARY, with_flags
 from harness.loads import hashed
@@ -298,13 +298,11 @@ def with_one_workers_reads_throttled(stack, launch):
 
 
 @pytest.mark.timed
-@known_issue("a worker that alone can't read some objects is left out so late that commits may not resume within ten seconds", strict=False)
 def test_a_worker_that_passes_its_probes_but_cannot_do_its_work_is_left_out(stack, launch):
     cluster, _ = with_one_workers_reads_throttled(stack, launch)
     took_s = seconds_until(lambda: cluster.sql(upsert(3000)), PATIENCE_S)
     assert took_s is not None, f"nothing commits: {cluster.states()}"
-    with shows_bug():
-        assert took_s <= RESUME_S
+    assert took_s <= RESUME_S
 
 
 def test_a_worker_that_alone_cannot_read_some_objects_says_so_and_is_back_once_it_can(stack, launch):
@@ -401,7 +399,6 @@ def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
     assert len(cluster.logged("leading, from")) == 1 and producer.longest_wait() <= 5
 
 
-@known_issue("a standby that has been without the store deposes a sound leader, if commits pause for 3 s as the store comes back", strict=False)
 def test_a_standby_that_gets_the_store_back_leaves_the_leader_alone(stack, launch):
     """It is admitted only once it has stored its proof, and hears nothing from the leader until then."""
     bucket = stack.enter_context(Bucket())
@@ -415,8 +412,7 @@ def test_a_standby_that_gets_the_store_back_leaves_the_leader_alone(stack, launc
         time.sleep(5)
         is_back.set()
         time.sleep(3)
-        with shows_bug():
-            assert len(cluster.logged("leading, from")) == 1
+        assert len(cluster.logged("leading, from")) == 1
 
 
 @pytest.mark.timed

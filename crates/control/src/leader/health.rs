@@ -32,14 +32,16 @@ pub(super) const GRACE: Duration = Duration::from_secs(3);
 const PROBE_SKEW: Duration = Duration::from_secs(1);
 /// How long an inquiry outlasts the last suspicion. A worker may have given up the work at which it failed.
 const INQUIRY_OUTLASTS: Duration = Duration::from_secs(10);
+/// For how long a failed read may be what holds a commit up. Its retries come seconds apart, and it is reported only after each.
+const FAILED_READ_HOLDS: Duration = Duration::from_secs(2);
 const WITNESSES: usize = 2;
 
 /// What the leader knows of each worker's health.
 pub(crate) struct Health {
     workers: BTreeMap<LinkId, Record>,
     inquiries: BTreeMap<Probe, Inquiry>,
-    /// The members that the next commit has been waiting for.
-    late: Vec<LinkId>,
+    /// The probes that are wanted of the members that keep the next commit waiting.
+    of_the_late: Vec<(LinkId, Probe)>,
 }
 
 /// What a worker has to show before it is given work.
@@ -55,6 +57,8 @@ pub(crate) struct Debts {
 struct Record {
     /// What it last said of its real work.
     suspicions: Vec<Suspicion>,
+    /// The last read that it has said to have failed, and when.
+    failed_read: Option<(Probe, Duration)>,
     debts: Debts,
     /// When each probe may next be asked for, which is never while it is under way.
     due: BTreeMap<Probe, Duration>,
@@ -92,6 +96,14 @@ impl Inquiry {
         !workers.is_empty() && workers.iter().all(|worker| self.failures.contains_key(worker))
     }
 
+    /// Drops a worker's failure. If it had a verdict, the service may be recovering for all, so the others get time for one more probe.
+    fn acquit(&mut self, worker: LinkId, now: Duration) {
+        if self.failures.remove(&worker).is_some_and(|it| it.proven_at.is_some()) {
+            let proven = self.failures.values_mut().filter_map(|failure| failure.proven_at.as_mut());
+            proven.for_each(|at| *at = now + PROBE_SKEW);
+        }
+    }
+
     /// The workers whose failures are their own by the word of the `fit` ones, each with the time for which it has failed alone.
     fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, Duration)> {
         let Some(&any) = self.failures.keys().next() else { return Vec::new() };
@@ -114,7 +126,11 @@ impl Inquiry {
 
 impl Health {
     pub(crate) fn new() -> Self {
-        Self { workers: BTreeMap::new(), inquiries: [(Probe::Ping, Inquiry::default())].into(), late: Vec::new() }
+        Self {
+            workers: BTreeMap::new(),
+            inquiries: [(Probe::Ping, Inquiry::default())].into(),
+            of_the_late: Vec::new(),
+        }
     }
 
     /// A newcomer may be misconfigured, or have been quarantined by an earlier leader.
@@ -139,24 +155,28 @@ impl Health {
     }
 
     pub(crate) fn suspected(&mut self, worker: LinkId, mut suspicions: Vec<Suspicion>, now: Duration) {
-        suspicions.retain(|suspicion| self.is_worth_an_inquiry(worker, suspicion.probe));
+        let Some(record) = self.workers.get_mut(&worker) else { return };
+        let read = suspicions.extract_if(.., |suspicion| suspicion.probe.is_read()).last();
+        record.failed_read = read.map(|read| (read.probe, now)).or(record.failed_read);
         suspicions.iter().for_each(|suspicion| self.inquiries.entry(suspicion.probe).or_default().suspected_at = now);
-        self.workers.entry(worker).and_modify(|record| record.suspicions = suspicions);
+        record.suspicions = suspicions;
     }
 
-    /// A failed read is looked into only if it may be holding up a commit, and for one object at a time: in an outage
-    /// each worker names another, and all would be witnesses for each.
-    fn is_worth_an_inquiry(&self, worker: LinkId, probe: Probe) -> bool {
-        let mut reads = self.inquiries.iter().filter(|(other, _)| other.is_read());
-        let has_its_turn = self.inquiries.contains_key(&probe) || reads.all(|(_, inquiry)| inquiry.is_settled());
-        !probe.is_read() || self.late.contains(&worker) && has_its_turn
-    }
-
+    /// Notes the `members` that keep a commit waiting. Only their failed reads are looked into, and for one object at a time: in an
+    /// outage each worker names another, and all would be witnesses for each.
     pub(crate) fn note_late(&mut self, members: Vec<LinkId>, now: Duration) {
-        if !members.is_empty() {
-            self.inquiries.entry(Probe::Wake).or_default().suspected_at = now;
+        self.of_the_late.clear();
+        for (member, record) in members.into_iter().filter_map(|member| Some((member, self.workers.get(&member)?))) {
+            let has_its_turn = |read| {
+                let mut reads = self.inquiries.iter().filter(|(other, _)| other.is_read());
+                self.inquiries.contains_key(&read) || reads.all(|(_, inquiry)| inquiry.is_settled())
+            };
+            let read = record.failed_read.filter(|&(read, at)| now < at + FAILED_READ_HOLDS && has_its_turn(read));
+            for probe in [Probe::Wake].into_iter().chain(read.map(|(read, _)| read)) {
+                self.inquiries.entry(probe).or_default().suspected_at = now;
+                self.of_the_late.push((member, probe));
+            }
         }
-        self.late = members;
     }
 
     /// Takes a probe's outcome: how long it took to pass, or why it has failed.
@@ -169,7 +189,7 @@ impl Health {
                 // A probe that was owed may have waited out an outage, and is no measure for others.
                 let was_owed = record.debts.owed.remove(&probe).is_some();
                 if let Some(inquiry) = inquiry {
-                    inquiry.failures.remove(&worker);
+                    inquiry.acquit(worker, now);
                     inquiry.passes.extend((!was_owed).then_some((worker, (now, took))));
                 }
             }
@@ -185,8 +205,8 @@ impl Health {
     /// Asks for the probes that are due. Witnesses are drawn from the `fit` workers.
     pub(crate) fn begin_probes(&mut self, fit: &BTreeSet<LinkId>, now: Duration, out: &mut Vec<Action>) {
         self.inquiries.retain(|probe, inquiry| *probe == Probe::Ping || now < inquiry.suspected_at + INQUIRY_OUTLASTS);
-        let late = self.late.iter().filter(|member| self.workers.contains_key(member));
-        let mut wanted = Vec::from_iter(late.map(|member| (*member, Probe::Wake)));
+        let mut wanted = self.of_the_late.clone();
+        wanted.retain(|(member, _)| self.workers.contains_key(member));
         for (&worker, record) in &self.workers {
             let suspected = record.suspicions.iter().map(|suspicion| &suspicion.probe);
             wanted

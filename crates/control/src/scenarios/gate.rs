@@ -46,6 +46,14 @@ fn if_most_workers_fail_a_probe_while_commits_go_on_all_stay_and_the_operator_is
 }
 
 #[test]
+fn the_last_of_many_suspects_to_pass_is_not_left_out_for_that() {
+    let mut story = of_six(0);
+    story.probe_takes = |name, _, _| if name == "a" { 10 } else { NEVER };
+    story.suspicion(&SIX[2..], OBJECT, 1_000).suspicion(&SIX[1..], OBJECT, 30_500).probe_takes = |_, _, _| 10;
+    assert_eq!(starts(story.wait(10_000)), "");
+}
+
+#[test]
 fn workers_that_fail_probes_one_after_another_go_only_up_to_a_third() {
     let mut story = of_six(0);
     story.probe_takes =

@@ -114,6 +114,14 @@ fn a_failed_read_costs_no_recovery_if_it_holds_up_no_commit_or_soon_succeeds() {
 }
 
 #[test]
+fn a_failed_read_is_looked_into_once_a_commit_is_late_although_its_next_retry_is_far_off() {
+    let mut story = of_three();
+    story.probe_takes = |name, probe, _| if (name, probe) == ("c", read(1)) { NEVER } else { 10 };
+    story.stall(|event| RAN(event) || UPLOADS(event)).suspicion(&["c"], read(1), 500);
+    assert_eq!(starts(story.wait(6_500)), "aaabbb");
+}
+
+#[test]
 fn failed_reads_are_looked_into_one_object_at_a_time() {
     let mut story = of_three();
     story.hang().probe_takes = |name, probe, _| match probe {

@@ -105,6 +105,7 @@ impl Scenario {
         }
         self.work_for(FAILOVER, most_stay);
         world.heal();
+        self.work_for(FAILOVER / 2, most_stay);
         self.is_under_load = true;
         self.await_even_shares();
         self.finish_backfills();
