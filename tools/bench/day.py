@@ -69,8 +69,9 @@ class Day:
         return bench
 
     def unsettled(self) -> list[str]:
-        """The views that aren't ready, and the workers without partitions."""
-        views = Counter(state for (state,) in self.sql("SELECT state FROM seamline.views WHERE state <> 'ready'"))
+        """The views that trail or aren't ready, and the workers without partitions."""
+        rows = self.sql('SELECT state, "trailing" FROM seamline.views')
+        views = Counter("trailing" if trails else state for state, trails in rows if trails or state != "ready")
         idle = self.sql("SELECT name, state, error FROM seamline.nodes WHERE role = 'worker' AND partitions = 0")
         workers = [f"{name} is {state} ({error})" for name, state, error in idle]
         if len(workers) > 6:
@@ -149,8 +150,8 @@ def main() -> None:
     parser.add_argument("--binary", default="target/release/seamline")
     parser.add_argument("--workers", type=int, default=24)
     parser.add_argument("--standing", type=int, default=900)
-    parser.add_argument("--rows", type=int, default=1_000_000)
-    parser.add_argument("--rate", type=int, default=500)
+    parser.add_argument("--rows", type=int, default=300_000)
+    parser.add_argument("--rate", type=int, default=10)
     parser.add_argument("--seconds", type=int, default=FULL_DAY_S)
     own = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     options = parser.parse_args(sys.argv[1:own], argparse.Namespace(up=sys.argv[own + 1 :]))
