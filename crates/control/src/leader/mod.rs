@@ -51,7 +51,7 @@ const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
 const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
 /// How long a command waits for a generation to run in.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
-/// After waiting this long for the log, the leader lets a standby try.
+/// After waiting this long for the log through a fault of its own, the leader lets a standby try.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The generations that start within this long of damage being met are wary of it.
 const SUSPICION: Duration = Duration::from_secs(600);
@@ -256,9 +256,9 @@ impl Leader {
         }
 
         // A leader that is cut off from the log, or from all workers, keeps quiet, so that a standby takes over.
-        // What ails most workers too would most likely ail the standby.
-        let is_shared = self.stall.own_symptom.as_ref().is_some_and(|it| self.roster.health.ails_most(it.probe));
-        let timeout = if is_shared { gate::MAX_BLOCKAGE } else { LOG_TIMEOUT };
+        // That would do no better if the leader's requests succeed, or fail for most workers too.
+        let ails_alone = self.stall.own_symptom.as_ref().is_some_and(|it| !self.roster.health.ails_most(it.probe));
+        let timeout = if ails_alone { LOG_TIMEOUT } else { gate::MAX_BLOCKAGE };
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,
             Phase::Raising { since, .. } => Some(*since),

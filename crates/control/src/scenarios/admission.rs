@@ -67,6 +67,16 @@ fn a_slow_view_is_refused_only_if_its_backlog_grows() {
 }
 
 #[test]
+fn a_backlog_that_grows_with_small_falls_puts_no_refusal_off() {
+    let mut story = backfilling(true);
+    story.wait(10_000).symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds.iter_mut().for_each(|it| it.waiting_rows = 1_000 + barrier.epoch.0 + barrier.epoch.0 % 2 * 100);
+    });
+    assert_eq!(committed_state(story.wait(55_000)), "failed");
+}
+
+#[test]
 fn one_that_catches_up_in_time_is_ready() {
     let mut story = backfilling(true);
     story.finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| fall_behind(report)).wait(45_000);

@@ -166,9 +166,17 @@ fn a_member_that_restarts_on_another_store_gets_no_partitions_even_if_it_is_the_
 #[test]
 fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
     let mut story = Story::running(true);
-    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG);
+    story.happen(symptom(Probe::Log, "it fails")).wait(10_000);
     assert_eq!(story.reassured_at.as_millis(), 2900);
     assert_eq!(story.resume().wait(100).reassured_at.as_millis(), 10_100);
+}
+
+#[test]
+fn a_leader_whose_requests_succeed_has_twenty_seconds_for_a_commit() {
+    let mut story = Story::running(true);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(30_000);
+    assert_eq!(story.reassured_at.as_millis(), 20_900);
 }
 
 #[test]

@@ -286,7 +286,7 @@ impl Bucket {
 
     /// Fails unless it is still the store that it is bound to and relies on; or, until it does, one that the node's note accepts.
     pub async fn check_label(&self) -> Result<()> {
-        self.find_label().await.map_err(unavailable)
+        self.find_label().await.map_err(unavailable).inspect_err(|error| self.watch.ended(0, Some(&error.message)))
     }
 
     /// Fails if the store's labels can't be listed, and otherwise gives the verdict of the node's note on them.
