@@ -20,9 +20,11 @@ use std::time::Duration;
 
 use seamline_core::Incarnation;
 
-use super::health::{Debts, GRACE};
+use crate::message::Probe;
 use crate::{LinkId, PROMISED_STALENESS};
 
+/// How long any worker stays out after it last showed its fault.
+const MIN_QUARANTINE: Duration = Duration::from_secs(3);
 /// How long a worker stays out whose fault shows only in real work, at first and at most. It doubles with each relapse.
 const MIN_PROBATION: Duration = Duration::from_secs(15);
 const MAX_PROBATION: Duration = Duration::from_secs(600);
@@ -87,12 +89,12 @@ impl Census {
         let is_one_zone = zones.iter().all(|zone| zone.is_some() && *zone == zones[0])
             && 2 * self.0.values().filter(|it| it.zone == *zones[0]).count() <= self.0.len() + 1;
         let has_blocked_alone =
-            || self.is_only_suspect_in(verdict.worker) && verdict.blocked_for >= PROMISED_STALENESS && is_ready();
+            || self.is_only_failing_member(verdict.worker) && verdict.blocked_for >= PROMISED_STALENESS && is_ready();
         too_many.filter(|_| !is_one_zone && verdict.blocked_for < MAX_BLOCKAGE && !has_blocked_alone())
     }
 
     /// Whether no other member is failing a probe.
-    fn is_only_suspect_in(&self, worker: LinkId) -> bool {
+    fn is_only_failing_member(&self, worker: LinkId) -> bool {
         self.0.iter().all(|(link, it)| *link == worker || !it.is_member || it.charge < Some(Charge::FailedProbe))
     }
 
@@ -100,6 +102,15 @@ impl Census {
     pub(crate) fn is_over_a_third(&self, count: usize) -> bool {
         count > (self.0.len() + 1) / 3
     }
+}
+
+/// What a worker has to show before it is given work.
+#[derive(Default)]
+pub(crate) struct Debts {
+    /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
+    pub(super) owed: BTreeMap<Probe, Option<String>>,
+    /// The time that it had for the probe at which it was last quarantined. It gets no less for one that it owes.
+    pub(super) timeout: Duration,
 }
 
 /// Who is left out on suspicion, and who has been.
@@ -138,9 +149,9 @@ impl Gate {
     pub(crate) fn quarantine(&mut self, now: Duration, name: &str, process: Incarnation, verdict: Verdict) {
         let last = self.records.get(name).map_or(Duration::ZERO, |record| record.probation);
         let probation = if verdict.needs_probation { (2 * last).clamp(MIN_PROBATION, MAX_PROBATION) } else { last };
-        let wait = if verdict.needs_probation { probation } else { GRACE };
+        let wait = if verdict.needs_probation { probation } else { MIN_QUARANTINE };
         let Verdict { charge, why, .. } = verdict;
-        let extension = if charge == Charge::FailedProbe { wait } else { GRACE };
+        let extension = if charge == Charge::FailedProbe { wait } else { MIN_QUARANTINE };
         let (until, state, debts) = (now + wait, State::Quarantined, Debts::default());
         self.records
             .insert(name.to_owned(), Record { process, charge, why, until, extension, state, probation, debts });
@@ -164,7 +175,7 @@ impl Gate {
     pub(crate) fn release(&mut self, now: Duration, is_short_of_workers: bool) {
         for record in self.records.values_mut().filter(|record| record.state == State::Quarantined) {
             if is_short_of_workers {
-                record.until = record.until.min(now + GRACE);
+                record.until = record.until.min(now + MIN_QUARANTINE);
             }
             if now >= record.until {
                 record.state = State::Returning;

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::gate::{Charge, Verdict};
+use super::gate::{Charge, Debts, Verdict};
 use crate::message::{FromLeader, Probe, Suspicion};
 use crate::{Action, LinkId};
 
@@ -25,9 +25,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 const MARGIN: u32 = 3;
 /// The pause after a probe that has passed. One that fails has taken all its time, and is repeated at once.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// How long a worker may fail a probe that another passes. An outage for all begins and ends for each in less. One that
-/// has been quarantined also stays out for this long after it has passed.
-pub(super) const GRACE: Duration = Duration::from_secs(3);
+/// How long a worker may fail a probe that another passes. An outage for all begins and ends for each in less.
+const GRACE: Duration = Duration::from_secs(3);
 /// When an outage for all ends, one worker may pass this much later than another.
 const PROBE_SKEW: Duration = Duration::from_secs(1);
 /// How long an inquiry outlasts the last suspicion. A worker may have given up the work at which it failed.
@@ -42,15 +41,6 @@ pub(crate) struct Health {
     inquiries: BTreeMap<Probe, Inquiry>,
     /// The probes that are wanted of the members that keep the next commit waiting.
     of_the_late: Vec<(LinkId, Probe)>,
-}
-
-/// What a worker has to show before it is given work.
-#[derive(Default)]
-pub(crate) struct Debts {
-    /// The probes that it has to pass, each with the reason for its last failure, if there has been one.
-    owed: BTreeMap<Probe, Option<String>>,
-    /// The time that it had for the probe at which it was last quarantined. It gets no less for one that it owes.
-    timeout: Duration,
 }
 
 #[derive(Default)]
