@@ -166,9 +166,29 @@ fn a_member_that_restarts_on_another_store_gets_no_partitions_even_if_it_is_the_
 #[test]
 fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
     let mut story = Story::running(true);
-    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG);
+    story.happen(symptom(Probe::Log, "it fails")).wait(10_000);
     assert_eq!(story.reassured_at.as_millis(), 2900);
     assert_eq!(story.resume().wait(100).reassured_at.as_millis(), 10_100);
+}
+
+#[test]
+fn a_leader_whose_requests_succeed_has_twenty_seconds_for_a_commit() {
+    let mut story = Story::running(true);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(30_000);
+    assert_eq!(story.reassured_at.as_millis(), 20_900);
+}
+
+#[test]
+fn a_leader_holds_on_for_longer_if_most_workers_have_trouble_with_the_same_service() {
+    let store = Probe::object(0);
+    for (own, workers, last_word) in
+        [(store, &["a", "b"][..], 20_900), (store, &["a"], 2_900), (Probe::Log, &["a", "b"], 2_900)]
+    {
+        let mut story = Story::running(true);
+        story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).happen(symptom(own, "it fails"));
+        assert_eq!(story.suspicion(workers, store, 30_000).reassured_at.as_millis(), last_word);
+    }
 }
 
 #[test]
@@ -240,7 +260,7 @@ fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
     assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
 }
 
-const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(..)));
+pub(super) const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(..)));
 
 #[test]
 fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
