@@ -1,9 +1,12 @@
 """A session that starts as JDBC's do, in the time zone of its machine, against one of PostgreSQL's in that zone."""
 
+from datetime import timedelta
+
 import psycopg
+import pyarrow as pa
 import pytest
 
-from harness import known_issue, outcome, patiently, refused, shows_bug, until
+from harness import Stream, known_issue, outcome, patiently, refused, shows_bug, until
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -243,6 +246,16 @@ def test_a_retention_keeps_what_was_written_in_another_zone_before_it(cluster, s
     for table in tables:
         patiently(cluster.sql, f"ALTER TABLE {table} SET {RETENTION}")
     assert {table: after_a_pass(cluster, table) for table in tables} == dict.fromkeys(tables, {1})
+
+
+@pytest.mark.parametrize("hours_behind", [0, 3.5, 11])
+def test_a_retention_keeps_what_is_recent_by_the_clocks_of_a_stream(cluster, hours_behind):
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    local = cluster.value("SELECT localtimestamp") - timedelta(hours=hours_behind)
+    stream.send(1, [(1, local), (2, local - timedelta(minutes=5)), (3, local - timedelta(minutes=15))])
+    stream.acknowledgement()
+    assert after_a_pass(cluster, "u") == {1, 2}
 
 
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):

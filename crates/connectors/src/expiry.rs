@@ -3,18 +3,25 @@
 //! Each pass reads the keys of the expired rows at a commit, as any query would, and deletes them a bounded batch at a time.
 //! A deletion tests each row's time again, so a row that has been renewed meanwhile stays; and it is bound to the retention,
 //! so a pass ends at the commit that changes that. A pass keeps no state, and views see its deletions as they see any others.
+//!
+//! A stream doesn't say which zone its local times are in. But its clocks have reached the newest time that it has brought. So
+//! that bounds how far west it can be, and the retention goes by that zone too.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::{DataType, TimeUnit, TimestampSecondType};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::cluster::{Cluster, Read};
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use tokio::time::{Instant, sleep};
+
+use crate::job::offsets;
 
 /// The most rows that one epoch deletes. Fewer are tried if they are too wide for a statement.
 const MAX_ROWS_AT_ONCE: usize = 1 << 16;
@@ -22,6 +29,13 @@ const MAX_ROWS_AT_ONCE: usize = 1 << 16;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// A pause lasts this many times as long as a pass spends reading, so reading takes a twentieth of the time.
 const PAUSE_PER_READING: u32 = 20;
+
+/// The zones west of UTC are behind it by so many half hours.
+const WESTERN_HALF_HOURS: std::ops::RangeInclusive<i64> = 2..=24;
+/// No zone is further ahead of UTC, so a later time tells nothing of anybody's clock.
+const MAX_SECONDS_EAST: i64 = 14 * 3600;
+/// How far a producer's clock may be ahead of the confirmed time.
+const SKEW_SECONDS: i64 = 300;
 
 /// Makes pass after pass over a table, until it is dropped.
 pub async fn run(cluster: Arc<dyn Cluster>, table: RelationId) {
@@ -54,7 +68,12 @@ impl Pace {
 async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, reading: &mut Duration) -> Result<()> {
     let snapshot = cluster.snapshot().await?;
     let Some(table) = snapshot.catalog().get(id).filter(|table| table.expiry.is_some()).cloned() else { return Ok(()) };
-    let selection = seamline_sql::expired_rows(&table, snapshot.confirmed_time())?;
+    let began = Instant::now();
+    let zone = zone_of_streams(&*snapshot, id, &table).await?;
+    *reading += began.elapsed();
+    let expiry = table.expiry.clone().map(|expiry| expiry.with_zones(&zone));
+    let selection =
+        seamline_sql::expired_rows(&Relation { expiry, ..Relation::clone(&table) }, snapshot.confirmed_time())?;
     let retention = table.expiry.iter().map(|expiry| Premise::Expiry(id, expiry.clone()));
     let binding = Binding::from_iter(retention).with(Premise::columns(id, &table));
     // A table without a primary key has a hidden one after its columns.
@@ -77,6 +96,26 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
             cluster.write(Write::Dml(Dml::new(id, binding.clone(), action))).await?;
         }
     }
+}
+
+/// The most westerly zone that a table's streams may be in, if they bring local times and may be west of UTC.
+async fn zone_of_streams(snapshot: &dyn Snapshot, id: RelationId, table: &Relation) -> Result<Option<String>> {
+    let column = table.expiry.as_ref().expect("a table with a retention").column;
+    if !table.columns[column].has_local_times() || table.source.is_none() && offsets(snapshot, id).await?.is_empty() {
+        return Ok(None);
+    }
+    let now = snapshot.confirmed_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64 + SKEW_SECONDS;
+    let streams = snapshot.read(Read { relation: id, selection: Default::default(), columns: vec![column] }).await?;
+    let (mut batches, mut half_hours) = (stream::iter(streams).flatten(), *WESTERN_HALF_HOURS.end());
+    while let Some(batch) = batches.try_next().await? {
+        let times = cast(batch.column(0), &DataType::Timestamp(TimeUnit::Second, None))?;
+        let ages = times.as_primitive::<TimestampSecondType>().iter().flatten().map(|time| now.saturating_sub(time));
+        half_hours = ages.filter(|age| *age >= -MAX_SECONDS_EAST).map(|age| age / 1800).fold(half_hours, i64::min);
+        if !WESTERN_HALF_HOURS.contains(&half_hours) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(format!("GMT+{:02}:{:02}", half_hours / 2, half_hours % 2 * 30)))
 }
 
 #[cfg(test)]
