@@ -4,6 +4,7 @@
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
 mod eta;
+mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use seamline_core::cluster::ViewStatus;
 use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, RelationId, SqlState, Trailing};
 
 use self::eta::Eta;
+use self::space::FreeSpace;
 use crate::catalog::{indexes, seeds};
 use crate::load::headway::Headway;
 use crate::load::waits::{self, Obstacle, Wait};
@@ -130,6 +132,7 @@ pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
+    free_space: FreeSpace,
     pub(crate) load: Load,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
@@ -190,6 +193,8 @@ impl Builds {
             by_view.entry(part.view).or_default().push(part);
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
+        let stored_bytes = by_view.values().flatten().map(|part| part.stored_bytes).sum();
+        let store_free_bytes = store_free_bytes.map(|free| self.free_space.observe(conditions.now, free, stored_bytes));
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (id, parts) in by_view {

@@ -220,7 +220,7 @@ fn a_view_that_has_taken_more_of_the_store_than_is_left_is_refused() {
     let mut story = backfilling(true);
     story.symptoms(|barrier, report| {
         report.store_free_bytes = Some(1900 - barrier.epoch.0 * 100);
-        report.builds.iter_mut().for_each(|build| build.stored_bytes = 500);
+        report.builds.iter_mut().for_each(|build| build.stored_bytes = barrier.epoch.0 * 100 - 500);
     });
     story.wait(750).expect("8; 9; 10; 11! v:failed; committed 11");
 }
