@@ -16,7 +16,7 @@ use crate::access::Access;
 use crate::key;
 use crate::up::listing::Listing;
 
-/// How many commits a backup tries. A transaction pins one for ten minutes, and each attempt keeps what it has copied.
+/// How many commits a backup tries. A pin ends with its worker, and each attempt keeps what it has copied.
 const MAX_ATTEMPTS: usize = 100;
 /// The pause before another worker is asked for a commit.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -106,6 +106,8 @@ async fn pin_at_any(workers: &[String]) -> Result<(Client, Epoch, SystemTime)> {
 /// Opens a transaction, which keeps the objects of its epoch from being collected for as long as the client lives.
 async fn pin(worker: &str) -> Result<(Client, Epoch, SystemTime)> {
     let client = Target::parse(worker)?.sql().await?;
+    // An earlier release lacks the setting, and pins a commit for ten minutes.
+    let _ = client.batch_execute("SET for_backup = on; SET idle_in_transaction_session_timeout = 0").await;
     client.batch_execute("BEGIN READ ONLY").await?;
     let commit = client.query_one("SELECT current_epoch(), now()", &[]).await?;
     Ok((client, Epoch(commit.get::<_, i64>(0) as u64), commit.get(1)))

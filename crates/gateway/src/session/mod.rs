@@ -656,7 +656,8 @@ impl Session {
         };
         self.temporary.check(snapshot.catalog())?;
         if self.transaction().reads_one_epoch() {
-            self.transaction().pin = Some(Pin::new(snapshot.clone(), self.settings.transaction_timeout()));
+            let lifetime = self.settings.backup_timeout().filter(|_| self.may_back_up(snapshot.catalog()));
+            self.transaction().pin = Some(Pin::new(snapshot.clone(), lifetime.or(self.settings.transaction_timeout())));
         } else {
             self.recent = Some(snapshot.clone());
         }

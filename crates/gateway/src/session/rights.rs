@@ -30,6 +30,10 @@ impl Session {
         Binding::to_client(&self.actor(), needs)
     }
 
+    pub(super) fn may_back_up(&self, catalog: &Catalog) -> bool {
+        self.binding_to([Need::Role(seamline_core::user::Role::Reader)]).check_rights(catalog).is_ok()
+    }
+
     /// That of the statement that has just been planned, or has fetched from a cursor.
     pub fn take_permit(&mut self) -> Option<Permit> {
         self.permit.take()

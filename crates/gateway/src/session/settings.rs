@@ -39,6 +39,9 @@ enum Domain {
 /// The longest that a client may keep a commit's objects from being collected.
 pub const MAX_PIN: Duration = Duration::from_secs(600);
 
+/// The same for a backup. What it keeps is no more than the store had when it began.
+const BACKUP_PIN: Duration = Duration::from_secs(7 * 24 * 3600);
+
 const MESSAGE_LEVELS: &[&str] =
     &["debug", "debug1", "debug2", "debug3", "debug4", "debug5", "log", "info", "notice", "warning", "error"];
 /// Every commit is as durable as the strongest of these asks.
@@ -84,6 +87,9 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     // Refuses the session's writes; the gain was not measured. Off as in PostgreSQL, so that sessions can write. Turn
     // it on for one that should only read. No journal entry covers it; the nearest is journal/bugs/settings-ignored.md.
     ("default_transaction_read_only", "off", Domain::Boolean),
+    // A block of a user with a built-in role keeps its epoch for a week. `seamline backup` turns it on, so that it ends
+    // however fast objects come. Off because a forgotten block would keep garbage. See journal/bugs/backup-outrun-by-writes.md.
+    ("for_backup", "off", Domain::Boolean),
     ("search_path", "public", Domain::Any),
     ("seed_views", "on", Domain::Boolean),
     ("share_indexes", "on", Domain::Boolean),
@@ -309,6 +315,11 @@ impl Settings {
 
     pub fn subscribe_retention(&self) -> Duration {
         duration(self.value("subscribe_retention")).expect("checked as it was set")
+    }
+
+    /// For how long a block is to keep its epoch, if it is a backup's.
+    pub fn backup_timeout(&self) -> Option<Duration> {
+        (self.value("for_backup") == "on").then_some(BACKUP_PIN)
     }
 
     pub fn transaction_timeout(&self) -> Option<Duration> {
