@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, try_join_all};
-use seamline_core::{Commit, RelationId, Result, Upload};
+use futures::future::{BoxFuture, join_all};
+use seamline_core::catalog::{Definition, Kind};
+use seamline_core::{Commit, Error, RelationId, Result, Upload};
 use seamline_store::format::tagged;
 use seamline_store::{Manifest, Trace, retry};
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,39 @@ struct Positions<'a> {
     made_by: BTreeMap<RelationId, Fingerprint>,
 }
 
+/// A manifest of which neither copy can be read. Only it knows which objects hold its partitions' rows.
+pub(super) struct LostManifest {
+    error: Error,
+    /// The relations that it may list, which are all that had state.
+    relations: BTreeSet<RelationId>,
+}
+
+impl LostManifest {
+    /// Fails unless these `definitions` drop all that it lists. A commit without it would have the rest collected as garbage,
+    /// which putting it back would still have saved.
+    pub(super) fn check_dropped_by(mut self, definitions: &[Definition]) -> Result<()> {
+        for definition in definitions {
+            if let Definition::Drop(id) = definition {
+                self.relations.remove(id);
+            }
+        }
+        let remedy = "it is a manifest: put it back, restore a backup, or drop all tables and views at once";
+        if self.relations.is_empty() {
+            Ok(())
+        } else {
+            Err(self.error.state.error(format!("{}; {remedy}", self.error.message)))
+        }
+    }
+}
+
 impl Dataflow {
+    fn lose_manifest(&mut self, error: Error) {
+        let tables =
+            self.catalog.with_shadows().filter(|(_, it)| matches!(it.kind, Kind::Table { .. })).map(|(id, _)| id);
+        self.lost_manifest =
+            Some(LostManifest { error, relations: tables.chain(self.views.keys().copied()).collect() });
+    }
+
     pub(super) fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
         let (mut positions, mut places) = (Positions::default(), BTreeMap::new());
         for (id, view) in &self.views {
@@ -93,7 +126,14 @@ impl Dataflow {
             retry(move || store.manifest(commit.members[owner].manifest))
         });
         let (mut made_by, mut places, mut distinct) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for ((owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
+        for ((owner, kept), manifest) in inherited.iter().zip(join_all(manifests).await) {
+            let manifest = match manifest {
+                Err(error) if error.is_damage() => {
+                    self.lose_manifest(error);
+                    return Ok(());
+                }
+                manifest => manifest?,
+            };
             let had = BTreeSet::from_iter(commit.ownership.partitions_of(*owner));
             let theirs =
                 if manifest.scans.is_empty() { Positions::default() } else { tagged::decode(&manifest.scans)? };

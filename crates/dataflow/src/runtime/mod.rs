@@ -95,6 +95,8 @@ pub struct Dataflow {
     catalog: Catalog,
     graphs: Graphs,
     state: State,
+    /// Until the first epoch, if `state` lacks some partitions for that reason.
+    lost_manifest: Option<checkpoint::LostManifest>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -137,6 +139,7 @@ impl Dataflow {
             catalog: Catalog::default(),
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
+            lost_manifest: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -175,6 +178,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
+        self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
