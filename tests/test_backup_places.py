@@ -6,10 +6,13 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import Upstream, in_background, patiently, seamline, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.relay import Relay
+from harness.releases import previous_release
 
 
 def test_of_two_first_backups_to_one_place_only_one_is_confirmed(launch, tmp_path):
@@ -68,3 +71,61 @@ def test_only_an_endpoint_that_the_cluster_has_met_has_its_sinks(stack, launch):
     error = "SELECT error FROM seamline.sinks"
     until(lambda: "this one is a copy of" in (patiently(cluster.value, error) or ""), "the sink is down")
     assert upstream.sql("SELECT * FROM received") == [(1,)]
+
+
+def create_sink(cluster, upstream):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", f"CREATE SINK s FROM t {upstream.source('received')}")
+    cluster.sql("INSERT INTO t VALUES (1)")
+    until(lambda: upstream.sql("SELECT * FROM received"), "the sink has sent the row")
+
+
+def owns_the_sink(cluster, upstream):
+    def is_refused():
+        return "this one is a copy of" in (patiently(cluster.value, "SELECT error FROM seamline.sinks") or "")
+
+    patiently(cluster.sql, "DELETE FROM t")
+    until(lambda: is_refused() or not upstream.sql("SELECT * FROM received"), "the sink is down, or has gone on")
+    return not upstream.sql("SELECT * FROM received")
+
+
+def test_a_replica_is_told_whichever_variable_names_its_endpoint(stack, launch):
+    upstream, bucket = stack.enter_context(Upstream()), stack.enter_context(Bucket())
+    create_sink(cluster := launch(workers=1, **bucket.flags()), upstream)
+    cluster.kill()
+    cluster.environment["AWS_ENDPOINT_URL_S3"] = stack.enter_context(Relay(bucket.port)).endpoint
+    cluster.start()
+    assert not owns_the_sink(cluster, upstream)
+
+
+@pytest.mark.parametrize("is_rehearsal", [True, False], ids=["at a second site", "in place"])
+def test_only_an_upgrade_in_place_has_the_sinks(stack, launch, is_rehearsal):
+    """Both start with empty folders."""
+    upstream, bucket = stack.enter_context(Upstream()), stack.enter_context(Bucket())
+    flags = bucket.flags()
+    with previous_release():
+        create_sink(original := launch(workers=1, **flags), upstream)
+    original.kill()
+    original.nodes = []
+    if is_rehearsal:
+        flags["meta"] += "-2"
+        flags["environment"]["AWS_ENDPOINT"] = stack.enter_context(Relay(bucket.port)).endpoint
+        places = "--store", flags["store"], "--meta", flags["meta"]
+        seamline("rebuild-log", *places, "--old-site-is-off", env=flags["environment"], check=True)
+    assert owns_the_sink(launch(workers=1, **flags), upstream) != is_rehearsal
+
+
+def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(launch, tmp_path):
+    """Otherwise it would start again for as long as objects are replaced faster than it copies them."""
+    cluster, to = launch(workers=1), tmp_path / "backups"
+    cluster.sql(*(f"CREATE TABLE t{n} AS SELECT md5(n::text) FROM generate_series(1, 20000) n" for n in range(20)))
+    url = f"{cluster.workers[0].sql}?options=-c%20transaction_timeout%3D2s"
+    backup = subprocess.Popen([BINARY, "backup", "--connect", url, "--store", cluster.folder / "store", "--to", to])
+    while not (to / "origin/store").exists():
+        assert backup.poll() is None
+    backup.send_signal(signal.SIGSTOP)
+    before = cluster.value("SELECT current_epoch()")
+    cluster.sql(*(f"DROP TABLE t{n}" for n in range(20)))
+    time.sleep(7)
+    backup.send_signal(signal.SIGCONT)
+    assert backup.wait() == 0
+    assert [int(file.name) <= before for file in (to / "backups").iterdir()] == [True]

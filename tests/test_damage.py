@@ -281,7 +281,6 @@ def test_an_object_whose_reads_hang_stops_only_what_needs_it(stack, launch):
     assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
 
 
-@known_issue("an object whose reads hang only after their first bytes is taken for a narrow link, and stops all commits")
 def test_an_object_whose_reads_hang_halfway_stops_only_what_needs_it(stack, launch):
     cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
     has_hung = threading.Event()
@@ -297,8 +296,7 @@ def test_an_object_whose_reads_hang_halfway_stops_only_what_needs_it(stack, laun
     bucket.drops = pass_only_first_bytes
     in_background(cluster.sql, "INSERT INTO secrets VALUES (7, '')")
     assert has_hung.wait(PATIENCE_S)
-    with shows_bug():
-        assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+    assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
 
 
 def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_is_put_back(launch):
@@ -599,19 +597,72 @@ def test_a_repair_spoils_no_sound_object(stack, launch):
     assert not garbled & stored
 
 
-@known_issue("a cluster that has lost both copies of a manifest stops until one is put back")
-def test_the_loss_of_both_copies_of_a_manifest_stops_only_what_it_lists(launch):
-    cluster = launch(workers=1)
-    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
+def lose_both_copies_of_a_manifest(cluster):
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
     for path in [*(cluster.folder / "store/spares").glob("*-0-*[0-9]")]:
         path.unlink(missing_ok=True)
-        (cluster.folder / "store/objects" / path.name).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            (cluster.folder / "store/objects" / path.name).rename(cluster.folder / f"lost {path.name}")
     shutil.rmtree(worker.dir)
     worker.pid = cluster.spawn_node(worker.argv, worker.name).pid
     cluster.nodes.append(worker)
+
+
+def test_the_loss_of_both_copies_of_a_manifest_stops_only_what_it_lists(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
+    lose_both_copies_of_a_manifest(cluster)
+    assert_goes_through(10, cluster, "DROP TABLE IF EXISTS harmed")
+
+
+@pytest.mark.parametrize("is_put_back", [True, False], ids=["put back", "all dropped"])
+def test_a_lost_manifest_is_given_up_only_with_all_that_it_lists(launch, is_put_back):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE a (n int)", "CREATE TABLE b AS SELECT generate_series(1, 1000) AS n")
+    cluster.sql("CREATE MATERIALIZED VIEW ready AS SELECT count(*) FROM b")
+    cluster.create_view("unfinished", "SELECT n % 7, count(*) FROM b GROUP BY 1", rate=1)
+    lose_both_copies_of_a_manifest(cluster)
+    until(lambda: cluster.logged("it is a manifest: put it back"), "the remedy is named")
+    with refused("57P03"):
+        cluster.sql("DROP TABLE a")
+    if is_put_back:
+        for lost in cluster.folder.glob("lost *"):
+            lost.rename(cluster.folder / "store/objects" / lost.name.removeprefix("lost "))
+    else:
+        patiently(cluster.sql, "DROP TABLE a, b CASCADE")
+        patiently(cluster.sql, "CREATE TABLE b AS SELECT generate_series(1, 1000) AS n")
+    assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM b") == [(1000,)]
+
+
+@known_issue("a cluster that has lost both copies of a manifest commits nothing while a table is left that it lists")
+def test_a_new_table_can_be_created_beside_one_whose_manifest_is_lost(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY)", "INSERT INTO harmed VALUES (1)")
+    lose_both_copies_of_a_manifest(cluster)
     with shows_bug():
-        assert_goes_through(10, cluster, "DROP TABLE IF EXISTS harmed")
+        assert_goes_through(10, cluster, "CREATE TABLE IF NOT EXISTS other (id int)")
+
+
+@pytest.mark.parametrize("folders", [["spares"], ["spares", "objects"]], ids=["one copy", "both copies"])
+def test_a_running_cluster_makes_up_for_copies_that_nothing_reads(launch, folders):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int)")
+
+    def catalogs(folder):
+        return [it for it in (cluster.folder / "store" / folder).glob(f"*-{2**32 - 1}-*") if has_table(it)]
+
+    def has_table(path):
+        with contextlib.suppress(FileNotFoundError):
+            return b"harmed" in path.read_bytes()
+
+    cluster.sql("SELECT * FROM harmed")
+    for folder in folders:
+        catalogs(folder)[0].unlink()
+    until(lambda: catalogs("spares") and catalogs("objects"), "there are two copies again")
+    cluster.pass_commits(2)
+    cluster.kill()
+    cluster.start()
+    assert cluster.sql("SELECT * FROM harmed") == []
 
 
 def test_a_damaged_manifest_costs_no_more_than_what_it_lists(launch):
@@ -666,26 +717,38 @@ def test_a_full_store_stalls_commits_says_so_and_loses_nothing(small_disk, launc
         oracle.check_at_rest()
 
 
-@known_issue("A disk that another program fills for a moment fails the backfills")
 def test_a_disk_that_is_full_for_a_moment_fails_no_backfill(small_disk):
     with Cluster(store=small_disk, workers=1) as cluster:
         cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 300000) AS n")
         cluster.create_view("v", "SELECT n % 600, count(*) FROM t GROUP BY 1", rate=3000)
         cluster.await_scanned("v", 6000)
 
-        def has_failed_after_a_while():
+        for _ in range(5):
             for _ in range(10):
                 fill(small_disk)
                 time.sleep(0.1)
             (small_disk / "ballast").unlink()
             patiently(cluster.sql, "FLUSH")
-            return cluster.view("v").state == "failed"
-
-        until(has_failed_after_a_while, "the backfill has met the full disk")
+        assert cluster.logged("No space left")
         patiently(cluster.pass_commits, 20)
         view = cluster.view("v")
-        with shows_bug():
-            assert view.state != "failed", view.error
+        assert view.state != "failed", view.error
+
+
+@pytest.mark.parametrize("small_disk", ["1g"], indirect=True)
+def test_a_drop_during_an_outage_of_the_store_costs_no_recovery(small_disk, launch):
+    """The disk is so small that a reserve is kept, but far from full."""
+    cluster = launch(store=small_disk, workers=1)
+    cluster.sql("CREATE TABLE t (n int)")
+    until((small_disk / "reserve").exists, "room is set aside")
+    generations = cluster.logged("starts from epoch")
+    (small_disk / "cluster").rename(small_disk / "away")
+    drop = in_background(cluster.sql, "DROP TABLE t")
+    time.sleep(6)
+    (small_disk / "away").rename(small_disk / "cluster")
+    drop.exception()
+    assert patiently(cluster.sql, "FLUSH", "SELECT * FROM pg_tables WHERE tablename = 't'") == []
+    assert cluster.logged("starts from epoch") == generations
 
 
 def test_a_large_transaction_and_a_second_copy_need_no_room_in_a_workers_folder(small_disk, launch):

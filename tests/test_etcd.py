@@ -6,9 +6,10 @@ import urllib.request
 
 import pytest
 
-from harness import bucket, in_background, known_issue, shows_bug, until
+from harness import bucket, in_background, until
 from harness.bucket import free_ports, is_listening
 from harness.processes import spawn
+from harness.relay import Relay
 
 
 @pytest.fixture
@@ -46,7 +47,6 @@ def test_another_program_keeps_its_recent_history(etcd, launch):
     assert call("range", revision=revision)["kvs"][0]["value"] == "b2xk"
 
 
-@known_issue("a commit's record grows with the views that are built, trail or fail, and can outgrow etcd")
 def test_a_commits_record_fits_etcd_however_many_views_fail(stack, launch, monkeypatch):
     """This etcd takes a thousandth of the usual 1.5 MB."""
     monkeypatch.setenv("ETCD_MAX_REQUEST_BYTES", "1500")
@@ -56,6 +56,18 @@ def test_a_commits_record_fits_etcd_however_many_views_fail(stack, launch, monke
     cluster.sql("BEGIN", *views, "COMMIT")
     insert = in_background(cluster.sql, "INSERT INTO t VALUES (0)")
     until(lambda: insert.done() or cluster.logged("too large"), "the leader has tried to commit")
-    with shows_bug():
-        assert insert.done()
+    assert insert.done()
     insert.result()
+
+
+def test_a_member_that_does_not_answer_is_named(stack, etcd, launch):
+    second = stack.enter_context(Relay(int(etcd.split(":")[1])))
+    cluster = launch(workers=1, meta=f"etcd://{etcd},{second.address}/cluster")
+
+    def is_named():
+        return second.address in (cluster.value("SELECT error FROM seamline.nodes WHERE is_leader") or "")
+
+    second.drops = lambda *_: True
+    until(is_named, "the leader names it")
+    second.drops = lambda *_: False
+    until(lambda: not is_named(), "it is back")

@@ -4,7 +4,7 @@ import urllib.request
 
 import pytest
 
-from harness import until
+from harness import patiently, until
 from harness.bucket import Bucket
 
 
@@ -21,7 +21,16 @@ def refuse_bulk_deletions(bucket):
     bucket.change = lambda data: data.replace(b"POST /bucket?delete", b"LOCK /bucket?delete")
 
 
-@pytest.mark.parametrize("refuse", [refuse_listings, refuse_bulk_deletions])
+def lack_bulk_deletions(bucket):
+    def drops(connection, data, _is_request):
+        if data.startswith(b"POST /bucket?delete"):
+            connection.client.sendall(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+
+    bucket.drops = drops
+
+
+@pytest.mark.parametrize("refuse", [refuse_listings, refuse_bulk_deletions, lack_bulk_deletions])
 def test_garbage_is_deleted_although_the_bucket_refuses_some_requests(stack, launch, refuse):
     bucket = stack.enter_context(Bucket())
     cluster = launch(workers=1, **bucket.flags())
@@ -31,3 +40,19 @@ def test_garbage_is_deleted_although_the_bucket_refuses_some_requests(stack, lau
     cluster.sql(*(f"INSERT INTO t VALUES (1, {n})" for n in range(300)))
     listing = f"http://127.0.0.1:{bucket.port}/bucket?list-type=2&prefix=cluster/objects/"
     until(lambda: urllib.request.urlopen(listing).read().count(b"<Key>") <= 60, "a table of one row has few objects")
+
+
+def test_a_new_leader_deletes_the_garbage_of_its_own_term_while_it_keeps_the_older(launch):
+    """A worker that it has yet to hear of may be reading an older commit."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE ancient (n int)")
+    cluster.kill()
+    objects = cluster.folder / "store/objects"
+    older = set(objects.iterdir())
+    [catalog] = [it for it in older if b"ancient" in it.read_bytes()]
+    cluster.start()
+    patiently(cluster.sql, "DROP TABLE ancient")
+    newer = [it for it in set(objects.iterdir()) - older if "#" not in it.name]
+    until(lambda: not all(it.exists() for it in newer), "garbage goes")
+    cluster.pass_commits(10)
+    assert catalog.exists()

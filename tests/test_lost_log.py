@@ -13,7 +13,7 @@ import urllib.request
 import psycopg
 import pytest
 
-from harness import Cluster, in_background, known_issue, patiently, refused, seamline, shows_bug, until
+from harness import Cluster, in_background, patiently, refused, seamline, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.processes import is_running
@@ -97,9 +97,7 @@ def test_a_cluster_does_not_start_from_an_old_log_and_deletes_nothing(launch):
     assert cluster.value("SELECT sum(n) FROM t") == 3
 
 
-@pytest.mark.parametrize(
-    "count", [1, pytest.param(2, marks=known_issue("a store that has lost two of its newest copies is taken for an older copy of itself"))]
-)
+@pytest.mark.parametrize("count", [1, 2])
 def test_a_store_that_has_lost_its_copy_of_the_logs_latest_entry_keeps_that_commit(launch, count):
     """The log, and every object that it names, are sound."""
     cluster = launch(workers=1)
@@ -111,8 +109,7 @@ def test_a_store_that_has_lost_its_copy_of_the_logs_latest_entry_keeps_that_comm
         [copy] = (store / "commits").glob(f"{latest - behind:020}-*")
         copy.unlink()
     rebuild = rebuild_log(cluster)
-    with shows_bug():
-        assert rebuild.returncode == 0, rebuild.stderr
+    assert rebuild.returncode == 0, rebuild.stderr
     cluster.start()
     assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
 
@@ -269,6 +266,20 @@ def test_no_log_is_rebuilt_elsewhere_until_the_old_site_is_said_to_be_off():
         assert patiently(old.sql, "FLUSH", "SELECT * FROM t") == [(1,)]
 
 
+def test_no_log_is_rebuilt_at_the_same_address_while_the_old_site_is_paused():
+    """To a second site, `localhost` or a service's name leads to an empty etcd of its own."""
+    with Bucket() as bucket, Cluster(workers=1, **bucket.flags()) as old:
+        old.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+        with old.paused(*old.nodes):
+            time.sleep(1)  # What it had sent arrives, and so isn't taken for a sign of life.
+            [entry] = etcd(bucket, "range")["kvs"]
+            etcd(bucket, "deleterange")
+            rebuild = rebuild_log(old)
+            etcd(bucket, "put", value=entry["value"])
+        assert rebuild.returncode != 0 and SITE_IS_OFF in rebuild.stderr
+        assert patiently(old.sql, "FLUSH", "SELECT * FROM t") == [(1,)]
+
+
 @pytest.mark.parametrize("apart_s", [0, 5])
 def test_of_two_rebuilds_at_once_only_one_succeeds(launch, tmp_path, apart_s):
     cluster = launch(workers=1)
@@ -335,7 +346,6 @@ def test_chaos_takes_etcd_back_under_load():
     assert "commit logs that lost entries and were rebuilt" in run.stdout and "violations=0" in run.stdout, run
 
 
-@known_issue("A copy that lacks only the log's latest entry is taken for the store that has lost it.", strict=False)
 def test_a_copy_of_a_store_does_not_take_over_the_log_of_a_running_cluster(launch, tmp_path):
     """As `rsync` makes it: `commits/` is copied before `objects/`, and one commit comes in between."""
     cluster = launch(workers=1, meta=tmp_path / "log")
@@ -344,12 +354,10 @@ def test_a_copy_of_a_store_does_not_take_over_the_log_of_a_running_cluster(launc
         copy = shutil.copytree(cluster.folder / "store", tmp_path / "copy")
     max((copy / "commits").iterdir()).unlink()
     rebuild = rebuild_log(cluster, store=copy)
-    with shows_bug():
-        assert "check --store and --meta" in rebuild.stderr, rebuild.stdout
+    assert "check --store and --meta" in rebuild.stderr, rebuild.stdout
     patiently(cluster.sql, "ALTER SYSTEM SET hold_commits = off", "INSERT INTO t VALUES (2)")
 
 
-@known_issue("A claim leaves no trace in the store but its copy.", strict=False)
 def test_a_store_that_has_lost_its_copy_of_a_coordinators_claim_is_mended(launch):
     """That coordinator has died before its first commit, and before its first pulse."""
     cluster = launch(workers=1)
@@ -368,8 +376,7 @@ def test_a_store_that_has_lost_its_copy_of_a_coordinators_claim_is_mended(launch
     [copy] = (store / "commits").glob(f"{latest():020}-*")
     copy.unlink()
     rebuild = rebuild_log(cluster)
-    with shows_bug():
-        assert rebuild.returncode == 0, rebuild.stderr
+    assert rebuild.returncode == 0, rebuild.stderr
     cluster.start()
     assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
 
@@ -403,10 +410,8 @@ def test_a_read_ends_although_the_log_has_lost_a_coordinators_claim(launch):
     assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
 
 
-@known_issue("A worker needs the latest catalog to show the status, and may not have fetched it yet.", strict=False)
 def test_the_status_can_be_read_in_an_outage_of_the_store_that_begins_just_after_a_definition():
     with Bucket() as bucket, Cluster(workers=2, **bucket.flags()) as cluster:
         cluster.sql("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t")
         bucket.drops = lambda *_: True
-        with shows_bug("57P03"):
-            assert len(cluster.sql("SELECT * FROM seamline.nodes", worker=1)) == 3
+        assert len(cluster.sql("SELECT * FROM seamline.nodes", worker=1)) == 3

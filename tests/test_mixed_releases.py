@@ -72,3 +72,21 @@ def test_a_backup_by_a_newer_binary_is_a_way_back(launch, tmp_path):
         seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store", check=True)
         restored = launch(workers=1, store=tmp_path / "store")
     assert patiently(restored.sql, "SELECT * FROM t") == [(1,)]
+
+
+def test_a_newer_leader_leaves_the_cluster_to_the_old_standby_although_no_old_worker_answers(launch):
+    with previous_release():
+        cluster = launch(workers=1, coordinators=2)
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    until(lambda: cluster.sql("SELECT * FROM seamline.nodes WHERE state = 'standby'"), "there is a standby")
+    leader, [worker] = cluster.leader(), cluster.workers
+    [standby] = [node for node in cluster.nodes if node.role == "coordinator" and node is not leader]
+    cluster.stop(worker, signal.SIGKILL)
+    restart_with_the_new_binary(cluster, leader)
+    log = cluster.folder / "newer.log"
+    until(lambda: "earlier release" in log.read_text() or "leading" in log.read_text(), "the newer one has decided")
+    worker.pid = cluster.spawn_node(worker.argv, worker.name).pid
+    cluster.nodes.append(worker)
+    time.sleep(12)
+    assert is_running(standby.pid, cluster.folder), cluster.logged("another version's format")
+    assert patiently(cluster.sql, "INSERT INTO t VALUES (2)", "SELECT count(*) FROM t") == [(2,)]

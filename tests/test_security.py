@@ -321,6 +321,10 @@ def test_nobody_logs_in_without_a_password_while_the_log_is_down(stack, launch, 
         for statement, parameters in ("SET app.name = 'stranger'", None), ("SELECT %s", ["x" * 5_000_000]):
             with refused("57P03"):
                 stranger.execute(statement, parameters)
+        if is_closed:
+            assert scraping.exception() and scraping.exception().code == 401
+            login = {"Authorization": f"Basic {base64.b64encode(b'seamline:secret').decode()}"}
+            scraping = in_background(urllib.request.urlopen, urllib.request.Request(f"{cluster.workers[1].http}/metrics", headers=login))
         assert [line for line in scraping.result() if not line.startswith(b"#")] == [b"seamline_leader_reachable 0.0\n"]
 
     def answer():

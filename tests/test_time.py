@@ -67,8 +67,26 @@ def test_a_leader_with_a_wrong_clock_deletes_no_rows_that_have_not_expired(launc
         cluster.revive(leader, environment)
         time.sleep(6)
         await_expiry(cluster)
-        assert years_ahead(cluster) == years
+        # Of two clocks, neither can outvote the other.
+        assert years_ahead(cluster) == (years if workers == 1 else 0)
     assert patiently(cluster.value, "SELECT count(*) FROM events") == 1000
+
+
+@pytest.mark.parametrize(("offset", "workers", "coordinators"), [("+365d", 2, 1), ("-365d", 1, 2)])
+def test_a_leaders_wrong_clock_changes_no_view(launch, offset, workers, coordinators):
+    cluster = launch(workers=workers, coordinators=coordinators)
+    create_events(cluster)
+    today = "at > now() - interval '1 day' AND at < now() + interval '1 day'"
+    cluster.sql(f"CREATE MATERIALIZED VIEW today AS SELECT id FROM events WHERE {today}")
+    wrong, *others = [node for node in cluster.nodes if node.role == "coordinator"]
+    for node in wrong, *others:
+        cluster.stop(node, signal.SIGKILL)
+    cluster.revive(wrong, faked(FAKETIME=offset))
+    for node in others:
+        cluster.revive(node)
+    for _ in range(20):
+        assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM today") == [(1000,)]
+        time.sleep(0.1)
 
 
 def test_a_clock_that_all_nodes_share_deletes_nothing_by_jumping_ahead(launch, tmp_path):

@@ -75,6 +75,11 @@ pub struct Reads {
 }
 
 impl Reads {
+    /// Those of `commit` and of any earlier one.
+    pub(crate) fn through(commit: &Commit) -> Self {
+        Self { floor: Epoch(u64::MAX), pinned: [Horizon::of(commit)].into() }
+    }
+
     pub(crate) fn and(mut self, others: Self) -> Self {
         self.pinned.extend(others.pinned);
         Self { floor: self.floor.min(others.floor), ..self }

@@ -86,6 +86,8 @@ pub struct Now {
     pub elapsed: Duration,
     /// For people to read, and for [`seamline_core::Barrier::at`].
     pub wall: SystemTime,
+    /// What the leader's own wall clock says, even if the other nodes have outvoted that.
+    pub own_wall: SystemTime,
 }
 
 /// One connection between a node and the leader. It delivers in order, and once lost it is never used again.
@@ -107,7 +109,7 @@ pub enum Event {
     Lost(LinkId),
     /// Its heartbeats have stopped.
     Silent(LinkId),
-    /// Whether the store is so short of room that it keeps a reserve.
+    /// Whether the store is so short of room that a write may need its reserve.
     Reserve(bool),
     /// What is amiss in the leader's own requests to the store and the log, if anything.
     Symptom(Option<String>),

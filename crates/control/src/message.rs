@@ -50,6 +50,8 @@ pub type Ticket = u64;
 pub enum ToLeader {
     /// It is not reading, and will never read, any commits but these.
     Reads(Reads),
+    /// What its wall clock says. The coordinator takes this itself.
+    Time(std::time::SystemTime),
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
     /// All that is amiss in its real requests at present.
@@ -265,6 +267,8 @@ pub enum FromLeader {
     Released,
     /// To a standby: there is no need to take over.
     Leading,
+    /// Asks for a [`ToLeader::Time`].
+    AskTime,
 }
 
 /// The terms of a generation.

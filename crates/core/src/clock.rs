@@ -1,6 +1,6 @@
 //! Which clock may decide what. Any wall clock may be wrong, so nothing is deleted on the word of one.
 //!
-//! * `now()`, and the times that people read, are by the leader's wall clock. What follows from them comes right when it does.
+//! * `now()`, and the times that people read, are by the leader's wall clock, unless most nodes agree on another time.
 //! * Durations are measured in [`Uptime`], which needs no wall clock.
 //! * Rows expire by the *confirmed time*, which several nodes' [`SteadyClock`]s have all reached: see [`confirmed_time`].
 

@@ -115,9 +115,14 @@ impl Gate {
 
     /// Checks the `authorization` header of a Flight call or an HTTP request.
     pub async fn admit(&self, headers: &HeaderMap) -> Result<Login> {
+        self.admit_by(&*self.catalog().await?, headers).await
+    }
+
+    /// The same, by the users of this `catalog`.
+    pub async fn admit_by(&self, catalog: &Catalog, headers: &HeaderMap) -> Result<Login> {
         let credentials = credentials(headers);
         let name = credentials.as_ref().map_or("", |(name, _)| name);
-        let Some(challenge) = self.challenge(&*self.catalog().await?, name)? else { return Ok(Login::Anonymous) };
+        let Some(challenge) = self.challenge(catalog, name)? else { return Ok(Login::Anonymous) };
         let (_, password) = credentials.ok_or_else(missing)?;
         compute(move || {
             let is_met = challenge.verifier.accepts(&password);

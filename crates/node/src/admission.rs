@@ -11,7 +11,7 @@
 //! [fingerprint](Bucket::fingerprint), and all agree on which sources and sinks are the cluster's own.
 
 use std::mem::replace;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use seamline_control::message::Introduction;
 use seamline_core::{Incarnation, ObjectName, Result, Timeline};
@@ -35,8 +35,8 @@ enum Plea {
     Proof(String),
     /// It can't yet, for this reason.
     Trouble(String),
-    /// It has been admitted, and its peers will find it so. The link is now for following.
-    Admitted,
+    /// It has been admitted, and its peers will find it so. The link is now for following. This is its wall clock's time.
+    Admitted(SystemTime),
 }
 
 /// What a leader says to a proof that it doesn't refuse.
@@ -77,7 +77,7 @@ impl Environment {
                 self.credentials.admit_to(entry.timeline);
             }
         }
-        sender.post(&Plea::Admitted);
+        sender.post(&Plea::Admitted((self.clock)()));
         Ok(link)
     }
 
@@ -114,12 +114,12 @@ pub(crate) struct Examiner {
 }
 
 impl Examiner {
-    /// Returns whether the `node` is admitted, or else why not so far.
-    pub(crate) async fn examine(&self, node: Incarnation, link: &mut Link) -> Result<Result<(), String>> {
+    /// Returns the time by the `node`'s clock once it is admitted, or else why it isn't so far.
+    pub(crate) async fn examine(&self, node: Incarnation, link: &mut Link) -> Result<Result<SystemTime, String>> {
         let mut has_asked = false;
         loop {
             match link.receiver.recv().await? {
-                Plea::Admitted => return Ok(Ok(())),
+                Plea::Admitted(time) => return Ok(Ok(time)),
                 Plea::Trouble(why) => return Ok(Err(why)),
                 Plea::Proof(location) => {
                     link.sender.post(&self.look_for_proof(node, &location, replace(&mut has_asked, true)).await)

@@ -126,7 +126,7 @@ impl Leader {
         catalog: Catalog,
     ) -> Self {
         Self {
-            roster: Roster::new(commit.is_some()),
+            roster: Roster::new(commit.as_ref()),
             placer: Placer::new(settings.second_homes),
             me,
             settings,
@@ -379,6 +379,7 @@ impl Leader {
         let Some(node) = self.roster.nodes.get_mut(&link) else { return };
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
+            ToLeader::Time(_) => {}
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
             ToLeader::Reading(reading) => self.take_reading(now, link, reading, out),
@@ -578,7 +579,7 @@ impl Leader {
                 }
                 self.commands.extend(waiting);
                 live.pause_merges(self.handover.pauses_merges());
-                out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
+                out.extend(live.barrier(now, self.clock.read(now.elapsed, now.own_wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {
@@ -606,7 +607,7 @@ impl Leader {
         }
     }
 
-    fn status(&self, Now { elapsed: now, wall }: Now) -> Status {
+    fn status(&self, Now { elapsed: now, wall, .. }: Now) -> Status {
         let row = |node: &Introduction, role: &str, state: &str, partitions| NodeStatus {
             name: node.name.clone(),
             role: role.into(),

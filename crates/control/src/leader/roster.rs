@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Epoch, Generation, Incarnation, PeerAddress, Scanner};
+use seamline_core::{Commit, Epoch, Generation, Incarnation, PeerAddress, Scanner};
 
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
@@ -16,6 +16,8 @@ use crate::{Action, LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
 const ABSENCE: Duration = Duration::from_secs(20);
+/// How long workers have to find a new leader, before their reads of its own commits are no longer protected unheard.
+const ARRIVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
@@ -45,22 +47,22 @@ pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
-    /// From when on the workers that followed an earlier leader have had time to report their reads.
-    readers_known_at: Duration,
+    /// What workers that it has yet to hear of may be reading of its predecessors' commits.
+    inherited: Option<Reads>,
     pub(crate) health: Health,
     reachability: Reachability,
 }
 
 impl Roster {
-    /// If the cluster `has_commits`, workers may be reading any of them. Not all such workers are members, so a new leader can't tell
+    /// Workers may be reading the `inherited` commit, or any earlier one. Not all such workers are members, so a new leader can't tell
     /// when it has heard from the last.
-    pub(crate) fn new(has_commits: bool) -> Self {
+    pub(crate) fn new(inherited: Option<&Commit>) -> Self {
         Self {
             nodes: BTreeMap::new(),
             health: Health::new(),
             reachability: Reachability::default(),
             absent: BTreeMap::new(),
-            readers_known_at: if has_commits { ABSENCE } else { Duration::ZERO },
+            inherited: inherited.map(Reads::through),
         }
     }
 
@@ -277,6 +279,11 @@ impl Roster {
     pub(crate) fn reads(&self, now: Duration) -> Reads {
         let present = self.readers().into_iter().map(|link| &self.nodes[&link].reads);
         let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(reads, _)| reads);
-        present.chain(absent).cloned().reduce(Reads::and).filter(|_| now >= self.readers_known_at).unwrap_or_default()
+        let known = present.chain(absent).cloned().reduce(Reads::and).unwrap_or_default();
+        match &self.inherited {
+            Some(_) if now < ARRIVAL => Reads::default(),
+            Some(inherited) if now < ABSENCE => known.and(inherited.clone()),
+            _ => known,
+        }
     }
 }

@@ -123,15 +123,3 @@ fn a_worker_that_is_left_out_keeps_its_reads_through_a_change_of_leader() {
     story.connect("a").say("a", from(2));
     assert!(story.leader.reads(story.clock()).floor <= Epoch(1), "its objects may be collected");
 }
-
-/// A known issue. A drop waits behind a commit that the store is failing, and the generation is given up for it.
-#[test]
-#[should_panic(expected = "a recovery without cause")]
-fn a_drop_during_an_outage_of_the_store_costs_no_recovery() {
-    let mut story = Story::running(true);
-    story.create("t", None).wait(1000).happen(Event::Reserve(true));
-    let first = story.generation;
-    let drop = Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false };
-    story.stall(UPLOADS).wait(1000).command(drop).wait(6000);
-    assert!(story.resume().wait(1000).generation == first, "a recovery without cause");
-}

@@ -268,7 +268,8 @@ impl Story {
     }
 
     fn clock(&self) -> Now {
-        Now { elapsed: self.now, wall: SystemTime::UNIX_EPOCH + self.now }
+        let wall = SystemTime::UNIX_EPOCH + self.now;
+        Now { elapsed: self.now, wall, own_wall: wall }
     }
 
     fn happen(&mut self, event: Event) -> &mut Self {
@@ -356,6 +357,7 @@ impl Story {
             FromLeader::LivePeers(_) | FromLeader::SecondHome(_) => {}
             FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
             FromLeader::Leading => self.reassured_at = self.now,
+            FromLeader::AskTime => unreachable!("only the coordinator asks"),
         }
         Vec::new()
     }

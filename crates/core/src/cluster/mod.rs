@@ -44,6 +44,11 @@ pub trait Cluster: Send + Sync {
         self.snapshot().await
     }
 
+    /// The newest catalog that this worker has come across. It may be out of date, so no data may be shown on its word.
+    fn last_known_catalog(&self) -> Option<Arc<Catalog>> {
+        None
+    }
+
     /// Whether a snapshot is known to have been the latest when it was asked for. If not, a new one may be.
     /// Fails if that can't be known of any.
     async fn vouches_for(&self, _snapshot: &dyn Snapshot) -> Result<bool> {

@@ -5,8 +5,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -30,11 +30,15 @@ type Labels = Vec<(&'static str, String)>;
 pub(super) async fn scrape(
     State(site): State<Arc<Site>>,
     admitted: Result<Admitted, Refusal>,
+    headers: HeaderMap,
 ) -> Result<Metrics, Refusal> {
     let (cluster, mut metrics) = (&site.gateway.cluster, Metrics(Registry::default()));
-    // No login can be checked without the latest commit, and that is just when the alert must fire. Its one series
-    // tells no more than `/ready` tells anyone.
-    if let Err((StatusCode::SERVICE_UNAVAILABLE, _)) = admitted {
+    // Nobody can log in without the latest commit, and that is just when the alert must fire. So for its one series, the
+    // password is checked against the users that were last known.
+    if let Err((StatusCode::SERVICE_UNAVAILABLE, _)) = admitted
+        && let Some(catalog) = cluster.last_known_catalog()
+    {
+        site.gateway.gate.admit_by(&catalog, &headers).await.map_err(refusal)?;
         metrics.of_leader(false);
         return Ok(metrics);
     }

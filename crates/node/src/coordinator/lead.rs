@@ -8,24 +8,28 @@ use std::time::Duration;
 
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
-use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
+use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Result, Timeline, epochs_to_skip};
 use seamline_dataflow::{PhysicalPlanner, replan};
 use seamline_store::Catalogs;
 use seamline_store::log::Entry;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
+use super::catalog::LatestCatalog;
+use super::clocks::{self, Clocks};
 use super::collect::{Collector, Published};
 use super::lookups::Lookups;
+use super::scrub::Scrubber;
 use crate::admission::Examiner;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 use crate::{Environment, SUCCESSION_POLL};
 
 const RESERVE_EVERY: Duration = Duration::from_secs(1);
 const SYMPTOMS_EVERY: Duration = Duration::from_millis(500);
+const LOG_MEMBERS_EVERY: Duration = Duration::from_secs(5);
 /// The pause after the bucket has refused a catalog, or a copy of an entry.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const QUEUED_EVENTS: usize = 1024;
@@ -36,6 +40,14 @@ type Input = (Event, Option<Sender>);
 enum Record {
     Generation(Generation),
     Commit(Box<Proposal>),
+}
+
+/// What the tasks of one term have in common.
+#[derive(Clone)]
+struct Term {
+    lookups: Lookups,
+    clocks: Clocks,
+    catalog: LatestCatalog,
 }
 
 impl Coordinator {
@@ -54,18 +66,26 @@ impl Coordinator {
         let collector =
             Collector { me: self.me.clone(), bucket: self.bucket.clone(), environment: self.environment.clone() };
         let collecting = AbortOnDropHandle::new(tokio::spawn(collector.run(published.subscribe(), reads.subscribe())));
-        let lookups = Lookups::new(self.bucket.clone());
+        let term = Term {
+            lookups: Lookups::new(self.bucket.clone()),
+            clocks: Clocks::default(),
+            catalog: LatestCatalog::default(),
+        };
+        entry.commit.iter().for_each(|last| term.catalog.set(&last.catalog, catalogs.last()));
+        let scrubber = Scrubber { bucket: self.bucket.clone(), is_catalog_lost: self.is_catalog_lost.clone() };
+        let _scrubbing = AbortOnDropHandle::new(tokio::spawn(scrubber.run(published.subscribe())));
         tokio::select! {
             biased;
-            () = self.record(entry, catalogs, records, &lookups, &events, &published) => {}
+            () = self.record(entry, catalogs, records, &term, &events, &published) => {}
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
-            never = self.decide(leader, inputs, to_record, &reads) => match never {},
+            never = self.decide(leader, inputs, to_record, &reads, &term.clocks) => match never {},
             never = self.keep_reserve(&events, published.subscribe()) => match never {},
             never = self.report_symptoms(&events) => match never {},
+            never = self.watch_log_members() => match never {},
             never = self.trim_mirror(timeline) => match never {},
             never = self.environment.log.keep_compact() => match never {},
             never = self.keep_pulse(timeline) => match never {},
-            never = self.welcome(timeline, &lookups, &events) => match never {},
+            never = self.welcome(timeline, &term, &events) => match never {},
             never = collecting => match never.expect("the collector doesn't panic") {},
         }
     }
@@ -76,6 +96,7 @@ impl Coordinator {
         mut inputs: mpsc::Receiver<Input>,
         to_record: mpsc::Sender<Record>,
         reads: &watch::Sender<Reads>,
+        clocks: &Clocks,
     ) -> Infallible {
         let start = Instant::now();
         let mut links: BTreeMap<LinkId, Sender> = BTreeMap::new();
@@ -83,7 +104,8 @@ impl Coordinator {
             let deadline = start + leader.deadline();
             let input = if Instant::now() < deadline { timeout_at(deadline, inputs.recv()).await.ok() } else { None };
             let (event, sender) = input.flatten().unwrap_or((Event::Tick, None));
-            let now = Now { elapsed: start.elapsed(), wall: (self.environment.clock)() };
+            let own_wall = (self.environment.clock)();
+            let now = Now { elapsed: start.elapsed(), wall: clocks.agreed(own_wall), own_wall };
             match &event {
                 Event::Arrived(link, _) => links.extend(sender.map(|sender| (*link, sender))),
                 Event::Lost(link) | Event::Silent(link) => drop(links.remove(link)),
@@ -93,7 +115,13 @@ impl Coordinator {
             for action in leader.step(now, event) {
                 let record = |record| assert!(to_record.try_send(record).is_ok(), "one write to the log at a time");
                 match action {
-                    Action::Send(to, message) => {
+                    Action::Send(to, mut message) => {
+                        if let FromLeader::Status(_, status) = &mut message
+                            && let Some(me) =
+                                status.nodes.iter_mut().find(|node| node.is_leader && node.error.is_none())
+                        {
+                            me.error = self.log_warning.lock().clone();
+                        }
                         if let FromLeader::Start(terms) = &message {
                             let names: Vec<_> = terms.workers.iter().map(|(name, _)| name.as_str()).collect();
                             let (generation, epoch) = (terms.generation, terms.epoch());
@@ -119,15 +147,18 @@ impl Coordinator {
         mut entry: Entry,
         mut catalogs: Catalogs,
         mut records: mpsc::Receiver<Record>,
-        lookups: &Lookups,
+        term: &Term,
         events: &mpsc::Sender<Input>,
         published: &watch::Sender<Option<Arc<Published>>>,
     ) {
         let (mut last_generation, mut planner) = (Generation(0), PhysicalPlanner::default());
+        let claim = entry.number;
         while let Some(record) = records.recv().await {
+            let is_takeover = entry.number == claim;
             let began = Instant::now();
             let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
-            let (has_entry, unconfirmed) = futures::join!(self.is_in_store(&entry, &[]), lookups.unconfirmed(stored));
+            let (has_entry, unconfirmed) =
+                futures::join!(self.may_follow(&entry, is_takeover), term.lookups.unconfirmed(stored));
             if !has_entry || !unconfirmed.is_empty() && !self.is_in_store(&entry, &unconfirmed).await {
                 return;
             }
@@ -147,12 +178,7 @@ impl Coordinator {
                     entry.commit = Some(commit.insert(proposal.complete(catalog, lineage)).0.clone());
                 }
             }
-            while let Err(error) = self.mirror.copy(&entry).await {
-                tracing::warn!("entry {} can't commit yet: {error}", entry.number);
-                sleep(RETRY_AFTER).await;
-            }
-            // The log may have been rebuilt elsewhere since the first look.
-            if !self.is_in_store(&last, &[]).await {
+            if !self.copy_to_store(&last, &entry, is_takeover).await {
                 return;
             }
             if !self.environment.log.append(&entry).await {
@@ -164,11 +190,40 @@ impl Coordinator {
                     tracing::info!("generation {} has committed", commit.generation);
                 }
                 tracing::debug!(epoch = commit.epoch.0, lookups = unconfirmed.len(), took = ?began.elapsed(), "published");
+                term.catalog.set(&commit.catalog, catalogs.last());
                 published.send_replace(Some(Arc::new((commit.clone(), holdings))));
                 Event::Published(commit)
             });
             let _ = events.send((event, None)).await;
         }
+    }
+
+    /// Copies the `entry` that follows `last` to the store. Returns whether it may then be appended: since the first look, the
+    /// log may have been rebuilt elsewhere, or a leader of another log may have come.
+    async fn copy_to_store(&self, last: &Entry, entry: &Entry, is_takeover: bool) -> bool {
+        let attempt = async || -> Result<bool> {
+            if !is_takeover {
+                self.mirror.copy(entry).await?;
+                return Ok(self.may_follow(last, false).await);
+            }
+            self.mirror.announce_takeover(entry).await?;
+            let (is_confirmed, has_last) =
+                futures::join!(self.mirror.confirm_takeover(Some(last), entry), self.may_follow(last, true));
+            Ok(is_confirmed? && has_last)
+        };
+        loop {
+            match attempt().await {
+                Ok(may_append) => return may_append,
+                Err(error) => tracing::warn!("entry {} can't commit yet: {error}", entry.number),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Whether its store has the log's `last` entry, and no other coordinator has announced that it writes the next.
+    async fn may_follow(&self, last: &Entry, is_takeover: bool) -> bool {
+        let is_deposed = async { !is_takeover && self.mirror.is_taken_over(last.number + 1).await };
+        futures::join!(self.is_in_store(last, &[]), is_deposed) == (true, false)
     }
 
     /// Whether its own store has the log's `last` entry, and the `objects` that the workers have stored since.
@@ -188,8 +243,12 @@ impl Coordinator {
         proposal: &Proposal,
         last: &Entry,
     ) -> Vec<Extent> {
-        let migrated = catalogs.is_migrated().then(|| catalogs.last());
-        let Some(catalog) = proposal.new_catalog.as_ref().or(migrated.as_deref()) else {
+        let is_lost = self.is_catalog_lost.swap(false, Ordering::Relaxed);
+        let outdated = (is_lost || catalogs.is_migrated()).then(|| catalogs.last());
+        if is_lost {
+            *catalogs = Catalogs::default();
+        }
+        let Some(catalog) = proposal.new_catalog.as_ref().or(outdated.as_deref()) else {
             return last.commit.as_ref().expect("the first commit has a new catalog").catalog.clone();
         };
         let Proposal { generation, epoch, .. } = *proposal;
@@ -238,7 +297,20 @@ impl Coordinator {
         }
     }
 
-    async fn welcome(&self, timeline: Timeline, lookups: &Lookups, events: &mpsc::Sender<Input>) -> Infallible {
+    async fn watch_log_members(&self) -> Infallible {
+        loop {
+            let absentees = self.environment.log.absentees().await.join(", ");
+            let warning = (!absentees.is_empty())
+                .then(|| format!("etcd is short of members, as no answer comes from {absentees}"));
+            let last = std::mem::replace(&mut *self.log_warning.lock(), warning.clone());
+            if let (Some(warning), None) = (warning, last) {
+                tracing::warn!("{warning}");
+            }
+            sleep(LOG_MEMBERS_EVERY).await;
+        }
+    }
+
+    async fn welcome(&self, timeline: Timeline, term: &Term, events: &mpsc::Sender<Input>) -> Infallible {
         // Otherwise a worker that is given up wrongly costs all the time that its successors take to fill their caches.
         let is_failover_cheap = self.settings.second_homes || !self.bucket.is_remote();
         let wants_object = self.has_missed_objects.load(Ordering::Relaxed);
@@ -250,7 +322,7 @@ impl Coordinator {
             followers.spawn(hear(
                 self.environment.clone(),
                 examiner.clone(),
-                lookups.clone(),
+                term.clone(),
                 is_failover_cheap,
                 connection,
                 id,
@@ -265,7 +337,7 @@ impl Coordinator {
 async fn hear(
     environment: Environment,
     examiner: Examiner,
-    lookups: Lookups,
+    Term { lookups, clocks, catalog }: Term,
     is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,
@@ -274,12 +346,14 @@ async fn hear(
     let (purpose, mut link) = environment.greet(connection).await?;
     let introduction = match purpose {
         Purpose::Follow(of, introduction) if of == examiner.timeline => introduction,
+        Purpose::Catalog(layers) => return link.sender.send(&catalog.encoded(&layers)?).await.ok(),
         _ => return None,
     };
+    let mut asked_at = Instant::now();
     link.swap_large_messages().await.ok()?;
     loop {
         match examiner.examine(introduction.addresses.peer.incarnation, &mut link).await {
-            Ok(Ok(())) => break,
+            Ok(Ok(time)) => break clocks.hear(id, asked_at, time),
             Ok(Err(why)) => events.send((Event::Refused(id, introduction.clone(), why), None)).await.ok()?,
             Err(_) => return events.send((Event::Lost(id), None)).await.ok(),
         }
@@ -290,14 +364,30 @@ async fn hear(
         sender.give_up_sooner();
     }
     events.send((Event::Arrived(id, introduction), Some(sender.clone()))).await.ok()?;
-    while let Ok(message) = receiver.recv().await {
-        if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
+    // One question is out at a time, so that each answer is known to follow it.
+    let mut has_answered = true;
+    loop {
+        let message = tokio::select! {
+            biased;
+            () = sleep_until(asked_at + clocks::ASK_EVERY), if has_answered => {
+                (asked_at, has_answered) = (Instant::now(), false);
+                sender.post(&FromLeader::AskTime);
+                continue;
+            }
+            message = receiver.recv() => if let Ok(message) = message { message } else { break },
+        };
+        if let ToLeader::Time(time) = message {
+            clocks.hear(id, asked_at, time);
+            has_answered = true;
+            continue;
+        } else if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
             tracing::warn!("{name} can't go on with generation {generation}: {reason}");
         } else if let ToLeader::Progress(_, Progress::Uploaded(upload, _)) = &message {
             lookups.begin(upload);
         }
         events.send((Event::Heard(id, message), None)).await.ok()?;
     }
+    clocks.forget(id);
     tracing::info!("{name} is gone{}", if sender.fell_silent() { ": it has fallen silent" } else { "" });
     events.send((if sender.fell_silent() { Event::Silent(id) } else { Event::Lost(id) }, None)).await.ok()
 }

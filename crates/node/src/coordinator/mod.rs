@@ -2,14 +2,18 @@
 //!
 //! There is no election but the log's compare-and-swap. A needless takeover costs a recovery, and nothing worse.
 
+mod catalog;
+mod clocks;
 mod collect;
 mod lead;
 mod lookups;
+mod scrub;
 mod standby;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
 use seamline_core::expr::Compiler;
@@ -48,6 +52,10 @@ pub struct Coordinator {
     leading: AtomicBool,
     /// Whether its store has ever lacked what a commit was to rest on.
     has_missed_objects: AtomicBool,
+    /// Whether the next commit must store the whole catalog again, as both copies of a layer are lost.
+    is_catalog_lost: Arc<AtomicBool>,
+    /// What is amiss with the log's servers though it works, for operators to see.
+    log_warning: Mutex<Option<String>>,
     /// How often it has tried to take the log over.
     claim_count: AtomicU64,
 }
@@ -76,6 +84,8 @@ impl Coordinator {
             bind: |_, _| Err(SqlState::NOT_SUPPORTED.error("this coordinator knows no SQL")),
             leading: AtomicBool::new(false),
             has_missed_objects: AtomicBool::new(false),
+            is_catalog_lost: Arc::default(),
+            log_warning: Mutex::default(),
             claim_count: AtomicU64::new(0),
         }
     }
@@ -158,6 +168,18 @@ impl Coordinator {
         Introduction { name: self.me.name.clone(), role: Role::Standby, addresses, memory_bytes: None, zone: None }
     }
 
+    /// An earlier release's bucket may not say at which endpoint it was, and then a replica looks just like it. But a second
+    /// site has a log and nodes of its own, where an upgrade in place keeps the one or the other.
+    async fn mark_a_replica(&self, last: Option<&Entry>) -> Result<()> {
+        if let (Some(last), None) = (last, self.bucket.note())
+            && self.bucket.awaits_first_endpoint().await?
+            && self.mirror.has_log_been_replaced(last).await?
+        {
+            self.bucket.disinherit().await?;
+        }
+        Ok(())
+    }
+
     /// Tries to take the log over from the writer of `last`. Returns the new entry, and its commit's catalog.
     async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalogs)>> {
         let (log, leader) = (&self.environment.log, self.me.clone());
@@ -218,18 +240,21 @@ impl Coordinator {
         self.bucket.check_cluster(entry.cluster)?;
         let mut catalogs = Catalogs::default();
         let layers = entry.commit.as_ref().map_or(&[][..], |commit| &commit.catalog);
-        if let Err(error) = futures::try_join!(is_mirrored(), catalogs.read(&self.bucket, layers)) {
+        let is_unforked = self.mirror.check_unforked(latest.as_ref());
+        let checks = futures::future::try_join3(is_mirrored(), is_unforked, self.mark_a_replica(latest.as_ref()));
+        if let Err(error) = futures::try_join!(checks, catalogs.read(&self.bucket, layers)) {
             // The leader may be alive after all, and have collected them.
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }
         futures::try_join!(
-            self.mirror.copy(&entry),
+            self.mirror.announce_takeover(&entry),
             self.mirror.put_log_location(timeline),
             self.bucket.label_term(entry.cluster, timeline)
         )?;
-        // The log may have been rebuilt elsewhere since the first look. The next attempt says so.
-        if is_mirrored().await.is_err() || !log.append(&entry).await {
+        // Since the first look, the log may have been rebuilt elsewhere, or another may have gone on. The next attempt says so.
+        let second_look = futures::try_join!(is_mirrored(), self.mirror.confirm_takeover(latest.as_ref(), &entry));
+        if second_look != Ok(((), true)) || !log.append(&entry).await {
             return Ok(None);
         }
         self.bucket.bind(entry.cluster, entry.commit.as_ref())?;

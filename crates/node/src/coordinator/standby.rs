@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use seamline_control::message::FromLeader;
+use seamline_control::message::{FromLeader, ToLeader};
 use seamline_core::{Error, Member, Result};
 use seamline_store::log::Entry;
 use tokio::sync::watch;
@@ -114,16 +114,21 @@ impl Coordinator {
 
     /// Whether an earlier release has written `entry`, and still runs the cluster. A claim would upgrade the log, and stop that.
     ///
-    /// Its workers alone don't show it, as this store may be a copy of theirs. Only a leader's signs of life do.
+    /// Its workers alone don't show it, as this store may be a copy of theirs. Only a leader's signs of life do. Those take a
+    /// while, and needn't be awaited if this is the only coordinator that the cluster has had, and no old worker answers.
     pub(super) async fn is_led_by_an_earlier_release(&self, entry: &Entry) -> Result<bool> {
+        if !self.environment.log.is_of_an_earlier_release().await? {
+            return Ok(false);
+        }
         let members = entry.commit.iter().flat_map(|commit| &commit.members);
         let dials = FuturesUnordered::from_iter(
             members.map(|member| self.environment.meets_another_release(&member.address.host_port)),
         );
-        if !self.environment.log.is_of_an_earlier_release().await? || !dials.any(std::future::ready).await {
+        let is_sole = entry.leader.name == self.me.name && !self.mirror.has_proof_of_another_node(entry).await?;
+        if is_sole && !dials.any(std::future::ready).await {
             return Ok(false);
         }
-        tracing::warn!("workers of an earlier release are running: to upgrade, stop all nodes first");
+        tracing::warn!("nodes of an earlier release may be running: the store is upgraded only if none of them leads");
         self.shows_life_within(DEFERENCE_TO_AN_EARLIER_RELEASE).await
     }
 
@@ -147,7 +152,11 @@ impl Coordinator {
             let entry = latest.borrow().clone();
             if let Ok(mut link) = self.environment.join(&entry, self.introduction(), &self.bucket).await {
                 link.sender.give_up_sooner();
-                while let Ok(FromLeader::Leading) = link.receiver.recv().await {
+                while let Ok(message @ (FromLeader::Leading | FromLeader::AskTime)) = link.receiver.recv().await {
+                    if let FromLeader::AskTime = message {
+                        link.sender.post(&ToLeader::Time((self.environment.clock)()));
+                        continue;
+                    }
                     let position = latest.borrow().commit.as_ref().and_then(|commit| commit.lineage.position());
                     if let Some(position) = position.filter(|it| it.timeline == entry.timeline) {
                         self.bucket.rely_on(position);

@@ -76,6 +76,8 @@ pub(crate) enum Purpose {
     Check(Option<PeerAddress>),
     /// To learn whether a worker hears a leader.
     HasLeader,
+    /// To get the catalog of these layers from the leader, if that is its latest.
+    Catalog(Vec<seamline_core::Extent>),
 }
 
 /// The fencing token with which a producer's stream is opened.

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::catalogs::KnownCatalogs;
 use super::clock::WorkerClock;
 use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
@@ -38,6 +39,7 @@ pub(super) struct WorkerAssignment {
     pub(super) me: WorkerIndex,
     pub(super) leader: Reporter,
     clock: Arc<WorkerClock>,
+    known_catalogs: Arc<KnownCatalogs>,
     pub(super) inbox: Inbox,
     pub(super) prepared: Prepared,
     pub(super) producers: Producers,
@@ -73,6 +75,7 @@ impl WorkerAssignment {
             me,
             leader,
             clock: worker.clock.clone(),
+            known_catalogs: worker.snapshots.catalogs.clone(),
             prepared: Prepared::default(),
             producers: Producers::default(),
             arrivals,
@@ -181,6 +184,7 @@ impl WorkerAssignment {
     ) -> Result<Infallible> {
         let store_waits = Arc::new(StoreWaits::from_now(host.store.bucket().clone()));
         let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
+        self.known_catalogs.note(self.terms.generation, last, &Arc::new(dataflow.catalog().clone()));
         dataflow.resume_pace(&self.terms.pace);
         self.inbox.set_quotas(dataflow.quotas());
         loop {
@@ -201,7 +205,9 @@ impl WorkerAssignment {
             if !barrier.definitions.is_empty() {
                 let mut catalog = dataflow.catalog().clone();
                 barrier.definitions.iter().for_each(|definition| catalog.apply(definition));
-                self.inbox.note_catalog(self.catalog.lock().insert(Arc::new(catalog)));
+                let catalog = Arc::new(catalog);
+                self.known_catalogs.note(self.terms.generation, barrier.epoch, &catalog);
+                self.inbox.note_catalog(self.catalog.lock().insert(catalog));
             }
             let own = barrier.prepared.filter(|(worker, _)| *worker == self.me);
             let prepared = own.and_then(|(_, number)| self.prepared.take(number));

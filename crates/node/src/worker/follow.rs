@@ -233,6 +233,7 @@ impl Shared {
             }
             FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),
+            FromLeader::AskTime => line.sender.post(&ToLeader::Time((self.environment.clock)())),
             FromLeader::Leading => {}
         }
     }

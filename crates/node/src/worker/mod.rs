@@ -7,6 +7,7 @@
 
 mod assignment;
 mod calls;
+mod catalogs;
 mod clock;
 mod convoys;
 mod costs;
@@ -129,7 +130,7 @@ impl Worker {
         let lease = Lease::new(environment.clock.clone());
         let shared = Arc::new(Shared {
             me,
-            snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
+            snapshots: Snapshots::start(&environment, host.clone(), calls.clone()),
             host,
             clock: Arc::new(WorkerClock::start(environment.clock.clone())),
             environment,
@@ -274,7 +275,7 @@ impl Shared {
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::Check(dial_back) => self.environment.answer_check(dial_back, link).await?,
             Purpose::HasLeader => link.sender.send(&self.leader().is_ok_and(|it| !it.is_silent())).await?,
-            Purpose::Follow(..) => {}
+            Purpose::Follow(..) | Purpose::Catalog(_) => {}
         }
         Ok(())
     }
@@ -369,6 +370,10 @@ impl Cluster for Worker {
 
     async fn unconfirmed_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
         Ok(self.0.read_patiently(|| self.0.snapshots.latest()).await?)
+    }
+
+    fn last_known_catalog(&self) -> Option<Arc<seamline_core::Catalog>> {
+        self.0.snapshots.catalogs.newest()
     }
 
     async fn vouches_for(&self, snapshot: &dyn Snapshot) -> Result<bool> {

@@ -34,7 +34,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use super::TIMEOUT;
+use super::catalogs::KnownCatalogs;
 use super::offsets::LatestOffsets;
+use crate::Environment;
 use crate::network::unavailable;
 
 const QUEUED_ASKERS: usize = 1024;
@@ -53,6 +55,7 @@ pub(super) struct Snapshots {
     /// How many pins there are on each.
     pins: Mutex<BTreeMap<Wanted, usize>>,
     offsets: LatestOffsets,
+    pub(super) catalogs: Arc<KnownCatalogs>,
     /// Those of the latest catalog that has been learnt.
     lookups: Mutex<Option<Arc<Lookups>>>,
 }
@@ -76,10 +79,11 @@ impl Snapshots {
         find_hot_keys(catalog, view, &self.host.tuning, sample).await;
     }
 
-    pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
+    pub(super) fn start(environment: &Environment, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
+        let (log, catalogs) = (environment.log.clone(), Arc::new(KnownCatalogs::new(environment.clone())));
         let (heard, hears_leader, pins, offsets, lookups) = Default::default();
-        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets, lookups });
+        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets, catalogs, lookups });
         tokio::spawn(this.clone().answer(asking));
         this
     }
@@ -175,11 +179,11 @@ impl Snapshots {
     async fn learn(self: &Arc<Self>) -> Result<Arc<Pinned>> {
         // Keeps the floor from passing whatever the log is about to say.
         let _meanwhile = self.pin(None);
-        let Some(Entry { commit: Some(commit), generation, .. }) = self.latest_entry().await? else {
+        let Some(Entry { commit: Some(commit), generation, leader, .. }) = self.latest_entry().await? else {
             return Err(unavailable("the cluster is still starting"));
         };
         self.hear_of(commit.epoch);
-        let reading = self.host.store.catalog(&commit.catalog);
+        let reading = self.catalogs.of(&commit, &self.host.store, &leader.address);
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned::new(self.pin(Some(&commit)), commit, catalog, generation)))
     }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
-use super::hangs::is_hang;
+use super::hangs::{Received, is_hang};
 use super::hedge::{Attempt, Direction, unhedged};
 use super::{Bucket, METADATA_REPLICAS, OBJECTS, PLACEHOLDER, PROBE, unavailable};
 
@@ -118,6 +118,37 @@ impl Bucket {
         Ok(has_mended)
     }
 
+    /// Reads both copies of a vital object, and mends one that lacks these `extents` from the other. False if both do.
+    pub async fn scrub(&self, object: ObjectName, extents: &[Extent]) -> Result<bool> {
+        let name = &object.to_string();
+        let read = |folder| async move {
+            match self.get_file(folder, name).await {
+                Ok(bytes) => Ok(Some(bytes).filter(|bytes| extents.iter().all(|it| holds(bytes, it)))),
+                Err(error) if self.has_file(folder, name).await? => Err(error),
+                Err(_) => self.check_label().await.map(|()| None),
+            }
+        };
+        let (folder, sound) = match futures::join!(read(OBJECTS), read(METADATA_REPLICAS)) {
+            (Ok(Some(_)), Ok(Some(_))) => return Ok(true),
+            (Ok(Some(sound)), _) => (METADATA_REPLICAS, sound),
+            (_, Ok(Some(sound))) => (OBJECTS, sound),
+            (first, second) => return first.and(second).map(|_| false),
+        };
+        self.put_back(folder, extents[0], sound).await;
+        Ok(true)
+    }
+
+    /// Stores the `twin` of an object, in which `extent` is sound, in `folder`. It replaces nothing unless all of it can be
+    /// verified, by `extent` or by its [`seal`]. If the object has just been collected, it will be again.
+    async fn put_back(&self, folder: &str, extent @ Extent { object, .. }: Extent, twin: Bytes) {
+        let (path, mode) =
+            (path(folder, object), if is_whole(&twin, extent) { PutMode::Overwrite } else { PutMode::Create });
+        match self.while_mounted(unhedged(self.objects.put_opts(&path, twin.into(), mode.into()))).await {
+            Ok(_) => tracing::info!("{path} has been repaired from its other copy"),
+            Err(error) => tracing::warn!("{path} can't be repaired: {error}"),
+        }
+    }
+
     /// What `get` finds in the folder of objects, or if that is damaged at `extent`, in that of metadata replicas.
     async fn or_metadata_replica<F: Future<Output = Result<Bytes>>>(
         &self,
@@ -137,9 +168,7 @@ impl Bucket {
         }
     }
 
-    /// Copies a metadata replica to its object, in the background. The copy replaces nothing unless all of it can be
-    /// verified, by `extent` or by its [`seal`]: an object that `is_missing` may be so only for this node. If the object has
-    /// just been collected, it will be again.
+    /// Copies a metadata replica to its object, in the background. One that `is_missing` may be so only for this node.
     fn repair(&self, extent @ Extent { object, .. }: Extent, is_missing: bool) {
         if !self.repairs {
             return;
@@ -147,16 +176,8 @@ impl Bucket {
         let bucket = self.clone();
         tokio::spawn(async move {
             let Ok(metadata_replica) = bucket.get_file(METADATA_REPLICAS, &object.to_string()).await else { return };
-            let is_whole = extent.len == metadata_replica.len() as u64 || is_sealed(&metadata_replica);
-            if holds(&metadata_replica, &extent) && (is_whole || is_missing) {
-                let (path, mode) = (path(OBJECTS, object), if is_whole { PutMode::Overwrite } else { PutMode::Create });
-                match bucket
-                    .while_mounted(unhedged(bucket.objects.put_opts(&path, metadata_replica.into(), mode.into())))
-                    .await
-                {
-                    Ok(_) => tracing::info!("object {object} has been repaired from its metadata replica"),
-                    Err(error) => tracing::warn!("object {object} can't be repaired: {error}"),
-                }
+            if holds(&metadata_replica, &extent) && (is_missing || is_whole(&metadata_replica, extent)) {
+                bucket.put_back(OBJECTS, extent, metadata_replica).await;
             }
         });
     }
@@ -192,6 +213,17 @@ impl Bucket {
         range: Option<Range<u64>>,
         bytes: u64,
     ) -> object_store::Result<Bytes> {
+        self.download_noting(path, range, bytes, &Received::default()).await
+    }
+
+    /// The same, and notes how much has been `received`.
+    pub(super) async fn download_noting(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        bytes: u64,
+        received: &Received,
+    ) -> object_store::Result<Bytes> {
         let get = |attempt: Attempt| {
             let options = GetOptions::new().with_range(range.clone());
             async move {
@@ -199,11 +231,13 @@ impl Bucket {
                 if matches!(answer.payload, GetResultPayload::File(..)) {
                     return answer.bytes().await;
                 }
-                let mut all = Vec::with_capacity((answer.range.end - answer.range.start) as usize);
-                let mut chunks = answer.into_stream();
+                let Range { start, end } = answer.range;
+                let (mut all, mut chunks) = (Vec::with_capacity((end - start) as usize), answer.into_stream());
+                received.all_but(start..end);
                 while let Some(chunk) = chunks.try_next().await? {
                     attempt.progressed();
                     all.extend_from_slice(&chunk);
+                    received.all_but(start + all.len() as u64..end);
                 }
                 Ok(all.into())
             }
@@ -295,6 +329,11 @@ pub(super) fn is_refusal(error: &object_store::Error) -> bool {
 /// Ends a vital object of several parts with the checksum of them all, so that a metadata replica can be verified whole.
 pub(crate) fn seal(object: &mut Vec<u8>) {
     object.extend(crc32fast::hash(object).to_le_bytes());
+}
+
+/// Whether all of an `object` is sound, if its `extent` is.
+fn is_whole(object: &[u8], extent: Extent) -> bool {
+    extent.len == object.len() as u64 || is_sealed(object)
 }
 
 fn is_sealed(object: &[u8]) -> bool {

@@ -49,10 +49,15 @@ impl Bucket {
             return self.while_mounted(delete_from(&*self.objects, paths)).await.map_err(unavailable);
         }
         // Some services lack S3's `DeleteObjects`, and each refuses it in its own way. So any failure leads to plain `DELETE`s.
-        let in_bulk = unhedged(delete_from(&*self.objects, paths.clone())).await;
-        match (in_bulk, &self.without_bulk_deletes) {
-            (Err(_), Some(singly)) => unhedged(delete_from(&**singly, paths)).await.map_err(unavailable),
-            (in_bulk, _) => in_bulk.map_err(unavailable),
+        // That includes a 404, which S3 doesn't give for keys that are missing.
+        let Some(singly) = &self.without_bulk_deletes else {
+            return unhedged(delete_from(&*self.objects, paths)).await.map_err(unavailable);
+        };
+        let in_bulk =
+            self.objects.delete_stream(stream::iter(paths.clone()).map(Ok).boxed()).map_ok(drop).try_collect();
+        match unhedged(in_bulk.boxed()).await {
+            Ok(()) => Ok(()),
+            Err(_) => unhedged(delete_from(&**singly, paths)).await.map_err(unavailable),
         }
     }
 

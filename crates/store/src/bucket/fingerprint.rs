@@ -1,9 +1,14 @@
 //! What tells a store from any copy of it, so that a cluster on the copy leaves the original's sources and sinks alone.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use futures::FutureExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::signer::Signer;
+use object_store::{ObjectStoreExt, PutMode, StaticCredentialProvider};
 use seamline_core::Result;
 
 use super::hedge::unhedged;
@@ -13,18 +18,66 @@ use super::{Bucket, PLACEHOLDER, unavailable};
 const MARKER: &str = "marker";
 /// A folder with the fingerprint that this store gives at each location. Each file is written once. See [`Bucket::equate`].
 const ALIASES: &str = "aliases";
+/// The stored names of the parts of an [`Endpoint`].
+const CONFIGURED: &str = "endpoint";
+const URL: &str = "URL";
+
+/// Where a process reaches a bucket.
+#[derive(Debug)]
+pub(super) struct Endpoint {
+    /// The text of `AWS_ENDPOINT`, which stored fingerprints have.
+    configured: Option<String>,
+    /// The URL that the client sends its requests to, whichever settings have led to it.
+    url: String,
+}
+
+impl Endpoint {
+    /// That of a client with these `settings`. It shows its URL only by signing one, which with a blank key takes no request.
+    pub(super) fn of(settings: &AmazonS3Builder) -> Result<Self> {
+        let blank = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
+        let signer = settings.clone().with_s3_express(false);
+        let signer =
+            signer.with_credentials(Arc::new(StaticCredentialProvider::new(blank))).build().map_err(unavailable)?;
+        let signed = signer.signed_url(Default::default(), &Path::default(), Duration::from_secs(1)).now_or_never();
+        let mut url = signed.expect("a key that is at hand").map_err(unavailable)?;
+        url.set_query(None);
+        Ok(Self { configured: settings.get_config_value(&AmazonS3ConfigKey::Endpoint), url: url.into() })
+    }
+}
 
 impl Bucket {
     /// The same, with the S3 endpoint as a part of its fingerprint. A replica at another site may differ in nothing else.
     /// Only nodes can [equate](Self::equate) two endpoints, so commands go without.
     pub fn telling_endpoints_apart(self) -> Self {
-        let endpoint = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::Endpoint);
-        Self { endpoint: endpoint.filter(|_| self.folder.is_none()).map(Into::into), ..self }
+        Self { tells_endpoints_apart: true, ..self }
     }
 
     /// Where it is for this node. Another node may mount the same folder elsewhere, or use another gateway.
     pub fn location(&self) -> String {
-        self.endpoint.as_ref().map_or(self.location.to_string(), |endpoint| format!("{} at {endpoint}", self.location))
+        self.endpoint_parts().into_iter().fold(self.location.to_string(), |all, (_, part)| format!("{all} at {part}"))
+    }
+
+    /// What the endpoint adds to a fingerprint, each part after the name of its kind.
+    fn endpoint_parts(&self) -> Vec<(&'static str, &str)> {
+        let Some(Endpoint { configured, url }) = self.endpoint.as_deref().filter(|_| self.tells_endpoints_apart) else {
+            return Vec::new();
+        };
+        configured.as_deref().map(|text| (CONFIGURED, text)).into_iter().chain([(URL, &**url)]).collect()
+    }
+
+    /// Whether it is a bucket that has yet to record an endpoint. The first will inherit its sources and sinks.
+    pub async fn awaits_first_endpoint(&self) -> Result<bool> {
+        if self.endpoint_parts().is_empty() {
+            return Ok(false);
+        }
+        let marked = self.marked_location().await?;
+        Ok(self.alias_of(&first_of(CONFIGURED, &marked)).await?.is_none()
+            && self.alias_of(&first_of(URL, &marked)).await?.is_none())
+    }
+
+    /// Has no endpoint inherit them, as they are another site's.
+    pub async fn disinherit(&self) -> Result<()> {
+        self.settle(&first_of(URL, &self.marked_location().await?), "another site").await.map(drop)
     }
 
     /// Tells this store from any copy of it. The contents can't tell, as a copy has the same. Others may record it, so from
@@ -39,8 +92,12 @@ impl Bucket {
 
     /// The same, but a location that is new to the store may yet get that of another.
     pub async fn tentative_fingerprint(&self) -> Result<String> {
-        let marked = self.marked_location().await?;
-        let local = self.at_endpoint(self.alias_of(&first_endpoint_of(&marked)).await?, marked);
+        let mut local = self.marked_location().await?;
+        for (kind, part) in self.endpoint_parts() {
+            if self.alias_of(&first_of(kind, &local)).await?.is_some_and(|first| first != part) {
+                local = format!("{local} at {part}");
+            }
+        }
         Ok(self.alias_of(&local).await?.unwrap_or(local))
     }
 
@@ -91,20 +148,16 @@ impl Bucket {
         Ok(Some(String::from_utf8_lossy(&self.get_file(ALIASES, &name).await?).into()))
     }
 
-    /// Where the store is for this node, and when and as which file its marker was made.
+    /// Where the store is for this node, and when and as which file its marker was made. The first endpoint that is used
+    /// adds nothing, so a store keeps the fingerprint that it had in a release that knew less of endpoints.
     pub async fn local_fingerprint(&self) -> Result<String> {
-        let marked = self.marked_location().await?;
-        let Some(endpoint) = &self.endpoint else { return Ok(marked) };
-        Ok(self.at_endpoint(Some(self.settle(&first_endpoint_of(&marked), endpoint).await?), marked))
-    }
-
-    /// Adds this node's endpoint to a `marked` location, unless it is the `first` that was used there. So a store keeps the
-    /// fingerprint that it had in a release that knew no endpoints.
-    fn at_endpoint(&self, first: Option<String>, marked: String) -> String {
-        match self.endpoint.as_deref().zip(first) {
-            Some((own, first)) if own != first => format!("{marked} at {own}"),
-            _ => marked,
+        let mut local = self.marked_location().await?;
+        for (kind, part) in self.endpoint_parts() {
+            if self.settle(&first_of(kind, &local), part).await? != part {
+                local = format!("{local} at {part}");
+            }
         }
+        Ok(local)
     }
 
     async fn marked_location(&self) -> Result<String> {
@@ -121,9 +174,9 @@ impl Bucket {
     }
 }
 
-/// What has the first endpoint that was used at a `marked` location as its alias.
-fn first_endpoint_of(marked: &str) -> String {
-    format!("the endpoint of {marked}")
+/// What has as its alias the first part of an endpoint, of this `kind`, that was used at a `location`.
+fn first_of(kind: &str, location: &str) -> String {
+    format!("the {kind} of {location}")
 }
 
 fn alias_name(local_fingerprint: &str) -> String {

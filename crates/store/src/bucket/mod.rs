@@ -46,6 +46,7 @@ use tokio::time::Instant;
 
 use self::damage::Unreadable;
 pub(crate) use self::damage::seal;
+use self::fingerprint::Endpoint;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
 pub use self::served::{Note, forget_store};
@@ -112,8 +113,10 @@ pub struct Bucket {
     served: Option<Arc<Served>>,
     /// Its URL or canonical path, if it was opened by one.
     location: Arc<str>,
+    /// If it is S3, where this process reaches it.
+    endpoint: Option<Arc<Endpoint>>,
     /// See [`Self::telling_endpoints_apart`].
-    endpoint: Option<Arc<str>>,
+    tells_endpoints_apart: bool,
     /// See [`Self::known_by`].
     landmark: Option<Arc<Path>>,
     /// See [`Self::as_now_mounted`].
@@ -153,6 +156,7 @@ impl Bucket {
             served: None,
             location: Arc::default(),
             endpoint: None,
+            tells_endpoints_apart: false,
             landmark: None,
             folder_id: None,
             folder: None,
@@ -182,6 +186,7 @@ impl Bucket {
             let throttles = Throttles::default();
             let s3 = s3.with_http_connector(throttles.clone());
             let pooled = s3.clone().build().map_err(unavailable)?;
+            let endpoint = Some(Arc::new(Endpoint::of(&s3)?));
             let s3 = s3.with_credentials(pooled.credentials().clone());
             let singly = s3.clone().with_disable_bulk_delete(true).build().map_err(unavailable)?;
             let unpooled = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
@@ -193,6 +198,7 @@ impl Bucket {
                 Arc::new(format!("probes/{}/{PROBE}", RandomState::new().hash_one(url) % PROBE_PATHS).into());
             return Ok(Self {
                 location,
+                endpoint,
                 throttles,
                 probe_path,
                 without_bulk_deletes: Some(singly),
@@ -234,6 +240,11 @@ impl Bucket {
             self.put_file(CLUSTER, &term_label(cluster, timeline), Bytes::new()).await?;
         }
         self.label(cluster).await
+    }
+
+    /// Whether it has the label of that term.
+    pub(crate) async fn has_term_label(&self, cluster: ClusterId, timeline: Timeline) -> Result<bool> {
+        self.has_file(CLUSTER, &term_label(cluster, timeline)).await
     }
 
     /// The same, but a folder is out of reach while it lacks this file, as it does once it is unmounted.

@@ -20,6 +20,8 @@ const RESERVE_BYTES: u64 = 8 << 20;
 const SLACK_BYTES: u64 = 512 << 10;
 /// No reserve is kept on a disk with more room than this.
 const NEARLY_FULL_BYTES: u64 = 2 << 30;
+/// No object is this large, so with more room a commit that is stuck has another cause.
+const AMPLE_BYTES: u64 = 256 << 20;
 /// How much a node that starts takes from the reserve at a time, and how often.
 const SLICE_BYTES: u64 = 128 << 10;
 const SLICE_EVERY: Duration = Duration::from_millis(250);
@@ -31,7 +33,7 @@ impl Bucket {
         (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
-    /// If it is on a disk: sets some room aside while that is nearly full, and says whether any is.
+    /// If it is on a disk: sets some room aside while that is nearly full, and says whether a write may need that.
     ///
     /// Room that has been freed for a drop is left alone until the cluster `has_committed`, and is then taken back.
     pub fn keep_reserve(&self, has_committed: bool) -> Option<bool> {
@@ -47,7 +49,7 @@ impl Bucket {
             let file = OpenOptions::new().create(true).append(true).open(&path);
             let _ = file.and_then(|mut file| file.write_all(&vec![1; added as usize]));
         }
-        Some(length(&path) > 0)
+        Some(length(&path) > 0 && free < AMPLE_BYTES)
     }
 
     /// Whether writes must wait for the reserve to be made whole. That is then the bucket's [trouble](Self::trouble).

@@ -5,7 +5,7 @@
 //!
 //! | highest copy | meaning | what is done |
 //! | --- | --- | --- |
-//! | lower | the bucket has lost the latest copy, or is another's | no coordinator starts, until [`Mirror::rebuild`] |
+//! | lower | the bucket has lost its newest copies, or is another's | no coordinator starts, until [`Mirror::rebuild`] |
 //! | `n` | the log is current | nothing |
 //! | `n + 1` | it was never decided, or the log has lost just this one | if it is a commit, it is appended |
 //! | higher | the log has lost entries | an error, until [`Mirror::rebuild`] |
@@ -14,12 +14,7 @@
 //! commit has failed until the log has taken another entry in its place. The bucket still decides nothing. The copy's own
 //! bytes are appended, so a node of a newer release doesn't upgrade the log by that.
 //!
-//! A rebuild may be into another log, while a coordinator of the old one only sleeps. So a coordinator copies its entry, *then*
-//! looks for the copy of the one before, and only then appends; and a rebuild deletes the earlier copies, *then* looks for
-//! new ones, and only then appends. Whatever their timing, at least one sees what the other has done, and gives up.
-//!
-//! Readers of the old log are fenced by a [`LEASE`]. They trust their log for that long from a moment after which somebody
-//! found its latest entry's copy. A rebuild deletes those copies, *then* waits for as long, and only then appends.
+//! Two logs may meet in one bucket by mistake, and then [only one goes on](super::forks).
 //!
 //! The bucket also shows who shares it. Its contents can't, as a copy of it has the same. So a node writes a *proof* that
 //! no copy can have yet, for the leader to find; and a leader that commits nothing writes a *pulse*, for a rebuild to see.
@@ -30,13 +25,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, Epoch, Generation, Incarnation, ObjectName, Result, SqlState, Timeline};
+use seamline_core::{Epoch, Error, Incarnation, ObjectName, Result, SqlState, Timeline};
 
 use super::{CommitLog, Entry, RETRY_AFTER, decode, encode};
-use crate::{Bucket, Catalogs, Manifest};
+use crate::Bucket;
 
 /// The bucket's folder for the copies. Each is named by its number and checksum, as rivals may propose the same number.
-const FOLDER: &str = "commits";
+pub(super) const FOLDER: &str = "commits";
 
 /// How many numbers are kept behind the latest, so that a listing that overlaps a trim still finds recent copies.
 const KEPT: u64 = 8;
@@ -48,6 +43,9 @@ pub const LEASE: Duration = Duration::from_secs(10);
 /// Beside them is the location of that leader's log.
 const PROOFS: &str = "proofs";
 
+/// The bucket's folder for [notices of takeovers](super::forks), which are empty.
+pub(super) const TAKEOVERS: &str = "takeovers";
+
 /// The folder and the name of the pulse.
 const PULSE: (&str, &str) = ("pulse", "leader");
 
@@ -57,17 +55,8 @@ const CONCURRENT_LOOKUPS: usize = 256;
 /// A commit log together with its copy in the bucket.
 #[derive(Clone)]
 pub struct Mirror {
-    log: CommitLog,
-    bucket: Bucket,
-}
-
-/// What [`Mirror::rebuild`] has found and done.
-#[derive(Debug)]
-pub struct Rebuilt {
-    /// The log's last entry before the rebuild.
-    pub before: Option<Entry>,
-    /// The entry that the rebuild has written, unless nothing had been lost.
-    pub after: Option<Entry>,
+    pub(super) log: CommitLog,
+    pub(super) bucket: Bucket,
 }
 
 impl Mirror {
@@ -142,16 +131,54 @@ impl Mirror {
         self.bucket.has_file(PROOFS, &proof_name(timeline, node)).await
     }
 
-    /// Records where the log is for the leader of `timeline`, so that a rebuild can tell whether it is into another.
+    /// Records where the log is for the leader of `timeline`, and on which machine that runs. So a rebuild can tell whether
+    /// it is into another log, and whose loopback addresses the log names.
     pub async fn put_log_location(&self, timeline: Timeline) -> Result<()> {
-        match &*self.log.location {
-            "" => Ok(()),
-            location => self.bucket.put_file(PROOFS, &location_name(timeline), location.to_owned().into()).await,
+        if self.log.location.is_empty() {
+            return Ok(());
         }
+        let files =
+            [(location_name(timeline), self.log.location.to_string().into()), (host_name(timeline), this_host())];
+        try_join_all(files.iter().map(|(name, text)| self.bucket.put_file(PROOFS, name, text.clone()))).await.map(drop)
+    }
+
+    /// Replaces that record, for a log that has been rebuilt elsewhere.
+    pub(super) async fn move_log_location(&self, timeline: Timeline) -> Result<()> {
+        self.bucket.delete_file(PROOFS, &location_name(timeline)).await?;
+        self.put_log_location(timeline).await
+    }
+
+    /// Whether the leader of `timeline` is known to have run on another machine.
+    pub(super) async fn has_led_elsewhere(&self, timeline: Timeline) -> Result<bool> {
+        Ok(self.file(PROOFS, &host_name(timeline)).await?.is_some_and(|host| host != this_host()))
+    }
+
+    /// Whether the log, which ends with `last`, is known not to be the one that its leader wrote to. It is at another
+    /// location then, or else a rebuild has deleted the earlier copies.
+    pub async fn has_log_been_replaced(&self, last: &Entry) -> Result<bool> {
+        let is_recorded = self.bucket.has_file(PROOFS, &location_name(last.timeline)).await?;
+        Ok(is_recorded && !self.is_log_of(last.timeline).await?
+            || self.files().await?.iter().all(|(number, _)| *number >= last.number))
+    }
+
+    /// Whether the leader of `entry` has written anything else to this bucket. It does so before it claims the log.
+    pub(super) async fn has_trace_of(&self, &Entry { cluster, timeline, .. }: &Entry) -> Result<bool> {
+        let is_of_its_term = |pulse: Bytes| pulse.starts_with(format!("{timeline} ").as_bytes());
+        Ok(self.bucket.has_term_label(cluster, timeline).await?
+            || self.bucket.has_file(PROOFS, &location_name(timeline)).await?
+            || self.file(PULSE.0, PULSE.1).await?.is_some_and(is_of_its_term))
+    }
+
+    /// Whether any process has lately asked to be admitted that `entry` doesn't name, as every standby has.
+    pub async fn has_proof_of_another_node(&self, entry: &Entry) -> Result<bool> {
+        let members = entry.commit.iter().flat_map(|commit| &commit.members).map(|member| &member.address);
+        let named = BTreeSet::from_iter(members.chain([&entry.leader.address]).map(|address| address.incarnation));
+        let proofs = self.bucket.list_files(PROOFS).await?;
+        Ok(proofs.iter().filter_map(|name| node_of(name)).any(|node| !named.contains(&node)))
     }
 
     /// Whether the log is where it was for the leader of `timeline`, or for the last rebuild since.
-    async fn is_log_of(&self, timeline: Timeline) -> Result<bool> {
+    pub(super) async fn is_log_of(&self, timeline: Timeline) -> Result<bool> {
         let location = self.file(PROOFS, &location_name(timeline)).await?.unwrap_or_default();
         Ok(members_and_path(&String::from_utf8_lossy(&location)) == members_and_path(&self.log.location))
     }
@@ -195,6 +222,7 @@ impl Mirror {
         let last = latest.as_ref().map_or(0, |entry| entry.number);
         let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
         match self.with_newest_commit(&files).await?.filter(|(undecided, _)| undecided.commit != current.commit) {
+            Some((undecided, _)) if undecided.timeline != current.timeline => Err(forked()),
             Some((_, bytes)) if self.has_copy(current).await? => {
                 self.log.append_encoded(last, highest, bytes.into()).await;
                 self.log.latest().await
@@ -252,118 +280,28 @@ impl Mirror {
 
     /// Deletes the copies that are well behind entry `latest`, which the log has taken.
     pub async fn trim(&self, latest: u64) -> Result<()> {
-        let old = self.files().await?.into_iter().filter(|(number, _)| number + KEPT < latest);
-        let delete = async |(_, name): (u64, String)| self.bucket.delete_file(FOLDER, &name).await;
-        stream::iter(old).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await?;
-        self.bucket
-            .delete_half_written_in(&[FOLDER], |name, _| number_of(name).is_some_and(|it| it + KEPT < latest))
-            .await
+        let is_old = |name: &str| number_of(name).is_some_and(|number| number + KEPT < latest);
+        // In this order, so that a leader that has slept is always stopped by one or the other.
+        for folder in [FOLDER, TAKEOVERS] {
+            let mut names = self.bucket.list_files(folder).await?;
+            names.retain(|name| is_old(name));
+            self.delete_all(folder, names).await?;
+        }
+        self.bucket.delete_half_written_in(&[FOLDER, TAKEOVERS], |name, _| is_old(name)).await
     }
 
-    /// Brings a log that has lost entries up to the bucket's last commit, once all that commit's objects are found.
-    /// If it is the bucket that has lost its copy of the log's latest entry, that entry's commit is the last.
-    /// `leases_lapse` must take longer than a [`LEASE`] from its first poll, unless there can be no other log. A paused
-    /// machine's lease never lapses, so the log must be where it was, unless the operator says that `is_old_site_off`.
-    pub async fn rebuild(&self, is_old_site_off: bool, leases_lapse: impl Future<Output = ()>) -> Result<Rebuilt> {
-        let (highest, files) = self.newest_files().await?;
-        let before = self.log.latest().await?;
-        let last = before.as_ref().map_or(0, |entry| entry.number);
-        let Some((newest, _)) = self.with_newest_commit(&files).await? else {
-            return Err(SqlState::MISSING.error(format!("the store has no copy of a commit log in {FOLDER}/")));
-        };
-        let is_ours = match &before {
-            Some(entry) if highest <= last && self.has_copy(entry).await? => {
-                return Ok(Rebuilt { before, after: None });
-            }
-            Some(before) if highest <= last => highest + 1 == last && self.has_lost_copy_of(before, &newest).await?,
-            Some(before) => leads_to(before, &newest),
-            None => true,
-        };
-        if !is_ours {
-            return Err(SqlState::INVALID_ARGUMENT.error(
-                "the commit log is not of this store's history, but of another cluster or a copy: check --store and --meta",
-            ));
-        }
-        let newest = before.clone().filter(|_| highest < last).unwrap_or(newest);
-        let objects = BTreeSet::from_iter(self.bucket.list().await?);
-        if let Some(commit) = &newest.commit {
-            self.check_objects(commit, &objects).await?;
-        }
-        let has_moved = !self.is_log_of(newest.timeline).await?;
-        if has_moved && !is_old_site_off {
-            return Err(SqlState::INVALID_ARGUMENT.error(
-                "--meta is not known to be that of the last leader, whose site would serve old rows if it were only paused: \
-                 end its nodes or power their machines off, and then run this with --old-site-is-off",
-            ));
-        }
-        // No generation that may have written an object, or may still, is used again. A rival for the highest number
-        // may have raised it by one.
-        let used = objects.iter().map(|object| object.generation).fold(newest.generation, Generation::max);
-        let entry = Entry { number: newest.number + 1, generation: Generation(used.0 + 1), ..newest };
-        self.copy(&entry).await?;
-        self.fence(highest, &entry).await?;
-        if has_moved {
-            self.bucket.delete_file(PROOFS, &location_name(entry.timeline)).await?;
-            self.put_log_location(entry.timeline).await?;
-        }
-        leases_lapse.await;
-        if !self.has_copy(&entry).await? || !self.is_log_of(entry.timeline).await? {
-            return Err(SqlState::UNAVAILABLE.error("another rebuild has overtaken this one"));
-        }
-        self.log.append_for_a_command(last, &entry).await?;
-        Ok(Rebuilt { before, after: Some(entry) })
-    }
-
-    /// Whether `entry`, which has the number after the `newest` copy, continues that and was made by a leader of this bucket.
-    /// One that was made for another bucket, since a copy of either was taken, is of a term that has left no trace here.
-    async fn has_lost_copy_of(&self, entry: &Entry, newest: &Entry) -> Result<bool> {
-        let is_of_its_term = |pulse: Bytes| pulse.starts_with(format!("{} ", entry.timeline).as_bytes());
-        let has_led_here =
-            newest.timeline == entry.timeline || self.file(PULSE.0, PULSE.1).await?.is_some_and(is_of_its_term);
-        Ok(has_led_here && leads_to(newest, entry))
-    }
-
-    /// Makes sure that nothing but the `rebuilt` entry can follow the copies up to number `highest`, in any log.
-    async fn fence(&self, highest: u64, rebuilt: &Entry) -> Result<()> {
-        let older = self.files().await?.into_iter().filter(|(number, _)| *number <= highest);
-        self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
-        let newer = self.files().await?.into_iter().filter(|(number, _)| *number > highest);
-        if !newer.map(|(_, name)| name).eq([file_name(rebuilt.number, &encode(rebuilt))]) {
-            let reason = "a coordinator has written to this store meanwhile: stop it, and run this again";
-            return Err(SqlState::UNAVAILABLE.error(reason));
-        }
-        Ok(())
-    }
-
-    async fn delete_all(&self, folder: &str, names: Vec<String>) -> Result<()> {
+    pub(super) async fn delete_all(&self, folder: &str, names: Vec<String>) -> Result<()> {
         let delete = async |name: String| self.bucket.delete_file(folder, &name).await;
         stream::iter(names).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await
     }
 
-    /// Fails unless the catalog and manifests of `commit` can be read, and all that they name is among `objects`.
-    async fn check_objects(&self, commit: &Commit, objects: &BTreeSet<ObjectName>) -> Result<()> {
-        Catalogs::default().read(&self.bucket, &commit.catalog).await?;
-        for member in &commit.members {
-            let Manifest { traces, backlogs, .. } = Manifest::read(&self.bucket, member.manifest).await?;
-            let backlogs = backlogs.values().flatten().map(|(_, trace)| trace);
-            let mut named = traces.values().map(AsRef::as_ref).chain(backlogs).flat_map(|trace| trace.objects());
-            if let Some(lost) = named.find(|object| !objects.contains(object)) {
-                let epoch = commit.epoch;
-                return Err(
-                    SqlState::MISSING.error(format!("object {lost} of epoch {epoch} is missing from the store"))
-                );
-            }
-        }
-        Ok(())
-    }
-
-    async fn files(&self) -> Result<Vec<(u64, String)>> {
+    pub(super) async fn files(&self) -> Result<Vec<(u64, String)>> {
         let numbered = |name: String| Some((number_of(&name)?, name));
         Ok(self.bucket.list_files(FOLDER).await?.into_iter().filter_map(numbered).collect())
     }
 
     /// The highest number, and the names of the copies that have it.
-    async fn newest_files(&self) -> Result<(u64, Vec<String>)> {
+    pub(super) async fn newest_files(&self) -> Result<(u64, Vec<String>)> {
         let files = self.files().await?;
         let highest = files.iter().map(|(number, _)| *number).max().unwrap_or(0);
         Ok((highest, files.into_iter().filter(|(number, _)| *number == highest).map(|(_, name)| name).collect()))
@@ -371,7 +309,7 @@ impl Mirror {
 
     /// Among rivals for one number, at most one brings a new commit. That one is chosen, as it may have won. Its stored
     /// bytes come with it.
-    async fn with_newest_commit(&self, files: &[String]) -> Result<Option<(Entry, Bytes)>> {
+    pub(super) async fn with_newest_commit(&self, files: &[String]) -> Result<Option<(Entry, Bytes)>> {
         let read = async |name: &String| {
             let bytes = self.bucket.get_file(FOLDER, name).await?;
             decode(&bytes).map(|entry| (entry, bytes)).map_err(|error| {
@@ -383,11 +321,11 @@ impl Mirror {
     }
 }
 
-/// Whether `later` is of the same cluster as `earlier`, and has its commit in its history, as far back as that is kept.
-pub(super) fn leads_to(earlier: &Entry, later: &Entry) -> bool {
-    let position = earlier.commit.as_ref().and_then(|commit| commit.lineage.position());
-    earlier.cluster == later.cluster
-        && position.is_none_or(|position| later.commit.as_ref().is_some_and(|it| it.lineage.may_contain(position)))
+pub(super) fn forked() -> Error {
+    SqlState::INVALID_ARGUMENT.error(
+        "a cluster with another commit log has taken this store: check --store and --meta, and if that log was lost or \
+         restored from a backup, run `seamline rebuild-log`",
+    )
 }
 
 /// The parts of a log's location. The order in which etcd's members are listed means nothing.
@@ -400,14 +338,27 @@ fn proof_name(timeline: Timeline, node: Incarnation) -> String {
     format!("{timeline}-{:016x}", node.0)
 }
 
+/// Whose proof has this name.
+fn node_of(proof_name: &str) -> Option<Incarnation> {
+    u64::from_str_radix(proof_name.split_once('-')?.1, 16).ok().map(Incarnation)
+}
+
+fn host_name(timeline: Timeline) -> String {
+    format!("{timeline}-host")
+}
+
+fn this_host() -> Bytes {
+    std::fs::read("/proc/sys/kernel/hostname").unwrap_or_default().into()
+}
+
 fn location_name(timeline: Timeline) -> String {
     format!("{timeline}-log")
 }
 
-fn number_of(file_name: &str) -> Option<u64> {
+pub(super) fn number_of(file_name: &str) -> Option<u64> {
     file_name.split_once('-')?.0.parse().ok()
 }
 
-fn file_name(number: u64, bytes: &[u8]) -> String {
+pub(super) fn file_name(number: u64, bytes: &[u8]) -> String {
     format!("{number:020}-{:08x}", crc32fast::hash(bytes))
 }

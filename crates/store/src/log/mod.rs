@@ -6,8 +6,10 @@
 
 mod etcd;
 mod folder;
+mod forks;
 mod memory;
 mod mirror;
+mod rebuild;
 mod revisions;
 #[cfg(test)]
 mod tests;
@@ -26,7 +28,8 @@ use crate::folder_at;
 use crate::format::{self, Document, tagged};
 use crate::watch::{Symptom, Watch, any_attempt};
 pub use memory::Memory;
-pub use mirror::{LEASE, Mirror, Rebuilt};
+pub use mirror::{LEASE, Mirror};
+pub use rebuild::{LastKnown, Rebuilt};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How long an operator's command tries to append its entry.
@@ -71,6 +74,11 @@ pub trait Register: Send + Sync {
     /// Stores `value` under `number`, if the latest value has the lower number `last`; 0 stands for none. After an
     /// error that may have happened, or may still.
     async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool>;
+
+    /// Which of its servers don't answer, and why, if it has several.
+    async fn absentees(&self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// Keeps freeing the space of the values that this process replaces, unless [`Self::swap`] does.
     async fn keep_compact(&self) -> Infallible {
@@ -143,6 +151,11 @@ impl CommitLog {
     /// Keeps freeing the space of old entries. The leader runs this.
     pub async fn keep_compact(&self) -> Infallible {
         self.register.keep_compact().await
+    }
+
+    /// Which of its servers don't answer, and why. It works without some, so nothing else shows their loss.
+    pub async fn absentees(&self) -> Vec<String> {
+        self.register.absentees().await
     }
 
     /// How its real requests fare, if badly.

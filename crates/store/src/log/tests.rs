@@ -63,6 +63,12 @@ async fn keeps_the_contract(open: impl Fn() -> CommitLog) {
     log.append_for_a_command(21, &entry(23, "rebuild")).await.unwrap();
     assert!(!log.append(&entry(22, "sleeper")).await && !log.append(&entry(23, "sleeper")).await);
     assert!(log.append(&entry(24, "successor")).await);
+
+    // These are larger than etcd takes, and than gRPC does.
+    let [large, rival] = ["a", "b"].map(|letter| entry(25, &letter.repeat(5 << 20)));
+    assert!(log.append(&large).await && !open().append(&rival).await);
+    assert!(open().latest().await == Ok(Some(large)));
+    assert!(log.append(&entry(26, "small")).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -136,8 +142,8 @@ fn a_log_from_before_the_terms_that_a_lineage_keeps_is_rebuilt() {
     let (old, mut newest) = (committing(5, 5), committing(400, 5));
     let lineage = &mut newest.commit.as_mut().unwrap().lineage;
     *lineage = (6..400).fold(lineage.clone(), |it, n| it.then(Position { timeline: Timeline(n), epoch: Epoch(n) }));
-    assert!(mirror::leads_to(&old, &newest));
-    assert!(!mirror::leads_to(&Entry { cluster: ClusterId(99), ..old }, &newest));
+    assert!(rebuild::leads_to(&old, &newest));
+    assert!(!rebuild::leads_to(&Entry { cluster: ClusterId(99), ..old }, &newest));
 }
 
 fn committing(number: u64, epoch: u64) -> Entry {
@@ -242,8 +248,7 @@ async fn a_log_whose_latest_copy_is_lost_keeps_its_commit() {
         mirror.put_pulse(Timeline(7), 1).await.unwrap();
         let rebuilt = mirror.rebuild(false, async {}).await.unwrap().after.unwrap();
         assert!(rebuilt.commit == latest.commit && mirror.has_copy(&rebuilt).await.unwrap());
-        assert_eq!(mirror.latest().await, Ok(Some(rebuilt)));
-        assert!(!log.append(&committing(6, 6)).await, "the old leader is fenced");
+        assert_eq!(mirror.latest().await, Ok(Some(latest)), "the log is left as it is");
     }
 }
 
@@ -254,7 +259,7 @@ async fn no_log_that_is_ahead_is_taken_over_by_a_store_that_it_was_not_written_f
         vec![Entry { number: 5, timeline: claim, ..committing(4, 4) }],
         vec![Entry { cluster: foreign, ..committing(5, 5) }],
         vec![committing(5, 3)],
-        vec![committing(5, 5), committing(6, 6)],
+        vec![committing(5, 5), Entry { number: 6, timeline: claim, ..committing(5, 5) }],
     ] {
         let (log, mirror) = mirrored(4, 4).await;
         mirror.put_pulse(Timeline(0), 1).await.unwrap();

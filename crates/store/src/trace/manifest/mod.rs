@@ -88,6 +88,22 @@ impl Manifest {
             .collect())
     }
 
+    /// The parts of vital objects that the manifest at `extent` is read from, or names.
+    pub async fn vital_extents(bucket: &Bucket, extent: Extent) -> Result<Vec<Extent>> {
+        let manifest = Self::read(bucket, extent).await?;
+        let mut extents = [&manifest.bases[..], &[extent]].concat();
+        extents
+            .extend(manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest));
+        for (_, trace) in manifest.all_traces() {
+            if trace.layout.is_vital() {
+                extents.extend(trace.extents());
+            } else {
+                extents.extend(trace.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing)));
+            }
+        }
+        Ok(extents)
+    }
+
     /// What the commits later than `after` and through `through` did to an arrangement with a history, changelog segments aside.
     pub(crate) fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
         let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);

@@ -149,7 +149,7 @@ impl Manifest {
         Bucket::append_document(object, bytes, &delta)
     }
 
-    fn all_traces(&self) -> impl Iterator<Item = (TraceId, &Trace)> {
+    pub(super) fn all_traces(&self) -> impl Iterator<Item = (TraceId, &Trace)> {
         let backlogs = self
             .backlogs
             .iter()
