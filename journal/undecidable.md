@@ -1,9 +1,31 @@
-# What a connector can't know
+# What can't be decided
+
+Wrong answers for which we found no fix possible, each with its proof or its failed attempt.
+
+## What no node can tell
+
+In each case, two worlds give a node the same inputs, and need opposite actions. So no code is right in both, and only a setting outside it helps.
+
+| case | one world | the other, with the same inputs | what prevents it |
+| --- | --- | --- | --- |
+| An old copy beneath a mount, and nodes without their folders | The copy's moment: all nodes were replaced then, and must serve it. | Later commits are on a disk that no node can see. | An empty, immutable mount point, as [operations](../docs/operations.md#the-store-and-the-log) says. `deploy/` uses a bucket, and keeps nodes' folders. |
+| A store that confirms writes from memory | It has synced, and answers 200. | It hasn't, and answers 200. Every read agrees until the power fails. | `fs.configure -fsync`, and names in etcd. `deploy/role` sets both. |
+| All clocks ahead at a start | The cluster was down that long, and rows have expired. | It wasn't. Monotonic clocks restart with the machine, and a folder has no clock. | The units start after `time-sync.target`, and [the guide](../docs/deploying.md) has that wait for the clock. |
+| Two nodes' clocks differ | The leader's is right. | The worker's is. | A third node. |
+| A machine's clone | The machine was restored from a snapshot, and must take up its sources. | The original is only down for now. Files, inodes and addresses are the same. | Copy clusters by backup and restore, and install machines from bundles. |
+| A replica of a bucket of `586a21a3`, with copies of the log at its address or of the nodes' folders | The cluster was always at this endpoint, and its upgrade must keep its sinks. | It was at another. That release stored none, so no byte differs. | Rehearse on a restored backup. |
+| A stream's local times, beside later ones | A row five hours behind the newest is from UTC, and has expired. | It is a new row from New York. | `timestamptz`, or `retention_timezone`. |
+| Local times east of UTC | A time eight hours ahead of UTC is an hour old in Tokyo, and has expired. | A writer in UTC has dated it ahead, and it must stay. | `timestamptz`. |
+
+The last two hold for the rows as they are stored. A hidden column with each row's writer and time of arrival would tell more, but not for the rows that exist, nor for a session in Tokyo
+that writes UTC's time. The retention keeps such a row, since a deletion can't be undone.
+
+## What a connector can't know
 
 Some wrong answers come from another system. For each we looked for a right answer, and then for an error. Neither is possible if an ordinary, sound history shows the connector the very same bytes:
 the error would refuse that history too. This lists those pairs, and the cases that we gave up for a lesser reason.
 
-## The same bytes
+### The same bytes
 
 | the false history | the sound one that looks the same | what prevents it |
 | --- | --- | --- |
@@ -22,23 +44,23 @@ as compaction removes the last message in ordinary use too, and each recovery co
 
 Another client's write to a sink's table is visible from its own commit on, before any other connection can learn of it. Only the receiver can prevent that, by its privileges.
 
-## A partition's row filter
+### A partition's row filter
 
 On PostgreSQL 15 we added a partition to a publication with a row filter, and dropped it from there again. All 64 tables of `pg_catalog` had the same rows before and after, with the same `xmin`, `xmax`, `cmin` and `ctid`.
 The log doesn't send the filtered rows, nor those two transactions. What is left is the statistics' count of deletions from `pg_publication_rel`. It covers every publication, and a crash resets it.
 So going by it would make all partitioned tables unreadable for a second copy after each crash upstream, and whenever anyone stops following any table.
 
-## A partition that comes and goes within one check
+### A partition that comes and goes within one check
 
 [A boundary](partition-boundaries.md) is wrong if a partition is attached and detached between two statements of one request. An `ACCESS SHARE` lock on the parent for that request would keep the second out.
 We tried such requests at a boundary's highest rate, beside a migration that takes its lock with `NOWAIT`. It failed 6 times in 3,000. A follower must not fail migrations, and the race has never been seen, so the lock was dropped.
 
-## Clocks that are all behind
+### Clocks that are all behind
 
 After every machine has rebooted, nothing but wall clocks tells how long the cluster was away: Kafka gives a consumer no time of its own. A minute's outage, and a week's under clocks that are a week behind, give the same readings.
 To stop at every gap there would stop tables after each reboot during a first copy, and nearly every table that is attached. For a table whose topic is complete, reading that again would show which keys are gone. That was not built.
 
-## Two limits of sinks
+### Two limits of sinks
 
 If a parent's key changes together with its child, neither table can go first, so their sinks would need one transaction. Each has its own connection, locks and position, perhaps on different workers. Joining them was not built.
 Writing in steps would show rows of no epoch, and switching the checks off takes a superuser.

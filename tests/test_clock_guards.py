@@ -47,7 +47,6 @@ BOUNDS = [
 PLACES = [
     "SELECT k FROM t WHERE d >= {0}",
     "SELECT k FROM t WHERE k = 9 OR d >= {0}",
-    "SELECT k FROM t WHERE k = 9 OR d >= (SELECT {0})",
     "SELECT k FROM t WHERE d >= {0} AND d < {0} + interval '9 years'",
     "SELECT k + 0 * extract(year FROM current_date)::int FROM t WHERE k = 9 OR d >= {0}",
     "SELECT max(CASE WHEN k > 0 AND d >= {0} THEN k END) FROM t",

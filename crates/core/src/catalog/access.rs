@@ -113,7 +113,15 @@ impl Catalog {
         }
         let whole =
             homes.into_iter().filter(|(schema, now)| now.len() == 1 && *schema != PUBLIC && !now.contains(schema));
-        whole.filter_map(|(schema, mut now)| Some((schema, now.pop_first()?)))
+        let moves = whole.filter_map(|(schema, mut now)| Some((schema, now.pop_first()?)));
+        // Between two schemas that stay as they were, it is the relations that have moved.
+        moves.filter(|&(from, to)| {
+            let is_changed = |schema: &str| {
+                let object = Securable::Schema(schema.into());
+                self.has_schema(schema) != later.has_schema(schema) || self.acl(&object) != later.acl(&object)
+            };
+            is_changed(from) || is_changed(to)
+        })
     }
 
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).

@@ -97,6 +97,8 @@ pub struct Dataflow {
     state: State,
     /// The commit that it has resumed from.
     start: Epoch,
+    /// Until the first epoch, if `state` lacks some partitions for that reason.
+    lost_manifest: Option<checkpoint::LostManifest>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -140,6 +142,7 @@ impl Dataflow {
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
             start,
+            lost_manifest: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -178,6 +181,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
+        self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
