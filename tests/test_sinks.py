@@ -1175,6 +1175,29 @@ def test_rows_that_no_order_of_updates_can_write_keep_their_own_columns(small, r
     assert receiver.sql('SELECT "a note", twice FROM report WHERE id = 41') == [("new", 2)]
 
 
+def test_an_exchange_of_unique_values_undoes_no_update_of_the_receivers_own_column(small, receiver):
+    receiver.sql("CREATE TABLE report (id int PRIMARY KEY, rank int UNIQUE, clicks int DEFAULT 0)")
+    small.sql("CREATE TABLE t (id int, rank int)", "INSERT INTO t VALUES (1, 1), (2, 2)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    deadline = time.monotonic() + 4
+
+    def click():
+        counts = []
+        with receiver.connect() as application:
+            while time.monotonic() < deadline:
+                with application.transaction():
+                    counts.append(application.execute("UPDATE report SET clicks = clicks + 1 WHERE id = 1").rowcount)
+                    time.sleep(0.02)
+        return counts
+
+    clicks = in_background(click)
+    while time.monotonic() < deadline:
+        small.sql("UPDATE t SET rank = 3 - rank")
+        await_equal(small, receiver, "(SELECT id, rank FROM report) sent", "t")
+    counts = clicks.result()
+    assert receiver.sql("SELECT clicks FROM report WHERE id = 1") == [(len(counts),)]
+
+
 def test_a_parent_may_get_another_key_under_a_cascade(small, receiver):
     parent = "parent int REFERENCES report (code) ON DELETE CASCADE"
     receiver.sql(f"CREATE TABLE report (id int PRIMARY KEY, code int UNIQUE, {parent}, note text)")

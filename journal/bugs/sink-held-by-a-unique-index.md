@@ -9,3 +9,5 @@
 - **Cost.** Each such epoch scans the table. One that refers to itself is written whole.
 - **Tests.** `test_rows_may_exchange_the_values_of_a_unique_index`, `test_a_parent_may_get_another_key_under_a_cascade`,
   `test_rows_that_no_order_of_updates_can_write_keep_their_own_columns`.
+- **What failed.** The first fix took no lock, and a tester lost 16 of 306 updates to an own column. The table is now locked against other writers until
+  the commit: `test_an_exchange_of_unique_values_undoes_no_update_of_the_receivers_own_column`.

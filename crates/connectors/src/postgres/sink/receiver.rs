@@ -235,8 +235,11 @@ impl<'a> Receiver<'a> {
     /// Undoes the writes, and makes a [`Reinsertion`] instead, if that loses nothing. Returns whether that has led to the `checksum`.
     async fn reinsert(&mut self, has_all_rows: bool, checksum: i128) -> Result<bool> {
         let Some(Reinsertion { of_changes, of_all }) = self.statements.reinsertion.clone() else { return Ok(false) };
-        let side_effects = statements::side_effects(&self.link.settings.table);
-        if !self.link.query(&format!("ROLLBACK TO unwritten; {side_effects}")).await?.is_empty() {
+        // The lock keeps out new side effects, and others' updates, which would be undone or find no row. Readers go on.
+        let table = &self.link.settings.table;
+        let prepare =
+            format!("ROLLBACK TO unwritten; LOCK {table} IN EXCLUSIVE MODE; {}", statements::side_effects(table));
+        if !self.link.query(&prepare).await?.is_empty() {
             return Ok(false);
         }
         self.expected_writes = None;
@@ -248,8 +251,7 @@ impl<'a> Receiver<'a> {
         match self.link.query(&write).await {
             Err(error) if is_verdict(&error) => Ok(false),
             Err(error) => Err(error),
-            // Only now does a lock keep new ones out.
-            Ok(_) => Ok(self.link.query(&side_effects).await?.is_empty() && self.audit().await? == checksum),
+            Ok(_) => Ok(self.audit().await? == checksum),
         }
     }
 
