@@ -101,3 +101,42 @@ def test_a_repeated_deletion_blocks_nothing_though_a_later_commit_wrote_first(to
         topic.restart()
     topic.send(*repeated)
     assert topic.rows() == [(1, 1)]
+
+
+@pytest.mark.parametrize(
+    "rows, unlisted",
+    [
+        ([(10, 10, 1), (11, 11, 1)], {}),
+        ([(10, 10, 1), (11, 11, 1), (11, 12, 1), (12, 11, 1)], {}),
+        ([(10, 10, 1), (11, 11, 1), (11, 11, 1)], {"z": 5}),
+    ],
+    ids=["one holder", "an index of two columns", "an index with a column that isn't listed"],
+)
+def test_without_schemas_a_made_up_default_does_not_hide_a_made_up_key(topic, rows, unlisted):
+    events = Debezium(schemas=False)
+    topic.follow("id int PRIMARY KEY, x int, y int, m int")
+    topic.send(*(events.at(1).insert(id=id, x=x, y=y, m=m) for id, (x, y, m) in enumerate(rows)))
+    topic.send(*events.at(2).delete(id=0, x=11, y=11, m=7, **unlisted))
+    with refused("22000", "USING INDEX"):
+        topic.rows()
+
+
+def test_a_large_value_survives_a_crash_of_debezium_between_the_halves(topic):
+    events = Debezium(v=TEXT)
+    topic.follow("id int PRIMARY KEY, v text")
+    topic.send(events.at(1).insert(id=1, v="long"), *events.at(2).delete(id=1, v=None))
+    topic.send(*events.delete(id=1, v=None), events.insert(id=2, v=OMITTED))
+    assert topic.rows() == [(2, "long")]
+
+
+@pytest.mark.parametrize("repeated", [slice(1, None), slice(None)], ids=["the deletion", "an earlier event too"])
+def test_a_loaded_array_does_not_turn_null_by_a_crash_between_the_halves(topic, repeated):
+    events = Debezium(a=FLOATS)
+    topic.cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a float8[])", f"INSERT INTO t VALUES (1, ARRAY{LARGE})")
+    topic.queue(events.at(1).insert(id=7, a=[1.0]))
+    topic.attach()
+    messages = [events.at(2).insert(id=8, a=[1.0]), *events.at(3).delete(id=1, a=None)]
+    topic.send(*messages)
+    topic.send(*messages[repeated], events.insert(id=2, a=None))
+    with refused("22000", "may not be NULL"):
+        topic.rows()

@@ -197,10 +197,12 @@ def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format,
     assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, kept), (3, 2, kept)]
 
 
-def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster):
+@pytest.mark.parametrize("stored", [None, ["10.0.0.1"]])
+def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster, stored):
+    """Unless the row has an array, which may have grown in the gap."""
     events, source = Debezium(n=INT, tags={"type": "array", "items": TEXT}), topic.source("t", format="debezium-json")
     topic.create()
-    topic.send_each(events.at(1).insert(id=1, n=1, tags=None))
+    topic.send_each(events.at(1).insert(id=1, n=1, tags=stored))
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
     cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
     await_offsets(cluster, {"t/0": 0})
@@ -209,7 +211,26 @@ def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topi
     topic.remove(1)
     cluster.start()
     await_offsets(cluster, {"t/0": 2})
-    assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+    if stored:
+        with refused("22000", "behind a gap"):
+            cluster.sql("SELECT * FROM t")
+    else:
+        assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+
+
+@known_issue("an inet[] whose only large value was compacted away looks like a NULL text[]")
+def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic, cluster):
+    events = Debezium(a={"type": "array", "items": TEXT})
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, a=None))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {topic.source('t', format='debezium-json')}")
+    cluster.kill()
+    topic.send_each(events.at(2).update(id=1, a=["10.0.0.1"] * 2000), events.at(3).update(id=1, a=None))
+    topic.remove(1)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    with shows_bug():
+        assert cluster.sql("SELECT reason FROM t_rejected")
 
 
 def test_a_transactions_marker_is_no_gap(stack, cluster, mock):

@@ -11,3 +11,5 @@
   'full'`.
 - **Tests.** `test_a_change_of_key_keeps_its_large_value_however_late_its_second_half_is`,
   `test_a_late_second_half_takes_no_value_from_a_row_that_was_out_of_date`.
+- **What failed.** A second tester had Debezium repeat the deletion, which then found no row, and a loaded array turned NULL. Now an immediate repeat is
+  dropped, and a new key without an old row is doubted: `test_a_loaded_array_does_not_turn_null_by_a_crash_between_the_halves`.

@@ -3,7 +3,8 @@
 - **Showed as.** A false reject for a large `jsonb` that was set to NULL without schemas, and for any NULL `text[]` behind a gap.
 - **Found by.** A tester of the connectors, a model.
 - **Cause.** Such a table may hold large arrays that it has never read, and that doubt was applied whatever the stored value was.
-- **Fix.** It takes a stored value that is large and can be an array. Behind a gap, such a table goes by the same rule as a new one.
+- **Fix.** It takes a stored value that is large and can be an array. Behind a gap, a null passes if the stored value is NULL
+  too. At first any did, and a second tester showed that an `inet[]` which had grown in the gap then turned NULL.
 - **Also checked.** A large flat JSON array stays in doubt: a `float8[]` upstream gives the same row and the same message.
 - **Cost.** None.
 - **Tests.** `test_without_schemas_a_large_document_from_before_the_topic_was_attached_may_turn_null`,

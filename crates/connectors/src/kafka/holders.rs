@@ -1,6 +1,6 @@
 //! Finds the rows that have given values outside their key.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use arrow::array::{Array, ArrayRef};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,29 +22,41 @@ pub fn has_values(types: &[Type], values: &[(usize, String)]) -> impl Fn(&[Array
     }
 }
 
-/// How many rows have these values, up to two, once the first `applied` rows of `put` have been written over the snapshot.
-/// It scans the table.
-pub async fn count_holders(
+/// Whether some of these values may be those of a unique index in another row than the one that the row `deletion` of `put` meets.
+/// That row has a set of them which no other has; unless the index `may_have_more_columns`. It scans the table.
+pub async fn name_another_row(
     snapshot: &dyn Snapshot,
     table: &Relation,
     put: &Put,
-    applied: usize,
+    deletion: usize,
     values: &[(usize, String)],
-) -> Result<usize> {
-    let holds = has_values(&Vec::from_iter(table.columns.iter().map(Type::of)), values);
+    may_have_more_columns: bool,
+) -> Result<bool> {
+    let types = Vec::from_iter(table.columns.iter().map(Type::of));
+    let tests = Vec::from_iter(values.chunks(1).map(|value| has_values(&types, value)));
     let (keys, mut written) = (row_keys(put.rows.columns(), table.key())?, HashSet::<RowKey>::new());
-    let latest = (0..applied).rev().filter(|&row| written.insert(keys.row(row).data().into()));
-    let mut count = latest.filter(|&row| !put.deletes[row] && holds(put.rows.columns(), row)).count();
-
-    let read =
-        Read { relation: put.table, selection: Selection::default(), columns: (0..table.columns.len()).collect() };
-    let mut batches = stream::iter(snapshot.read_unchecked(read).await?).flatten();
-    while count < 2
-        && let Some(batch) = batches.try_next().await?
-    {
-        let keys = row_keys(batch.columns(), table.key())?;
-        let current = (0..batch.num_rows()).filter(|&row| !written.contains(keys.row(row).data()));
-        count += current.filter(|&row| holds(batch.columns(), row)).count();
+    // For each set of the values that some row has, whether it may identify another row.
+    let mut sets = BTreeMap::from([(vec![false; values.len()], false)]);
+    let mut note = |columns: &[ArrayRef], row: usize, key: &[u8]| {
+        let is_other = key != keys.row(deletion).data();
+        let set = sets.entry(tests.iter().map(|holds| holds(columns, row)).collect());
+        set.and_modify(|identifies| *identifies &= is_other && may_have_more_columns).or_insert(is_other);
+    };
+    for row in (0..deletion).rev() {
+        if written.insert(keys.row(row).data().into()) && !put.deletes[row] {
+            note(put.rows.columns(), row, keys.row(row).data());
+        }
     }
-    Ok(count.min(2))
+    let read = Read { relation: put.table, selection: Selection::default(), columns: (0..types.len()).collect() };
+    let mut batches = stream::iter(snapshot.read_unchecked(read).await?).flatten();
+    while let Some(batch) = batches.try_next().await? {
+        for (row, key) in row_keys(batch.columns(), table.key())?.iter().enumerate() {
+            if !written.contains(key.data()) {
+                note(batch.columns(), row, key.data());
+            }
+        }
+    }
+    let is_within =
+        |set: &[bool], other: &[bool]| set != other && set.iter().zip(other).all(|(own, other)| own <= other);
+    Ok(sets.iter().any(|(set, &identifies)| identifies && !sets.keys().any(|other| is_within(set, other))))
 }

@@ -22,7 +22,7 @@ use seamline_sql::Type;
 use super::format::{
     Expectation, NullArrays, Reason, VALUE_HEADER_BYTES, may_be_toasted, null_array, omission, undeclared_null_array,
 };
-use super::holders::{count_holders, has_values};
+use super::holders::{has_values, name_another_row};
 use super::reject::Reject;
 use super::row_key::{RowKey, row_keys};
 
@@ -136,17 +136,17 @@ impl<'a> Replaced<'a> {
         self.find_made_up(snapshot).await
     }
 
-    /// Finds the deletions whose values are the columns' defaults. If they were those of a unique index, just one row would have them.
+    /// Finds the deletions whose values are the columns' defaults, and not those of a unique index.
     async fn find_made_up(&mut self, snapshot: &dyn Snapshot) -> Result<()> {
         let put = &self.replay.put;
         for (&row, expectation) in self.expectations {
-            let Expectation::Row { values, may_be_defaults: true, .. } = expectation else { continue };
+            let Expectation::Row { values, may_be_defaults: true, has_more_fields, .. } = expectation else { continue };
             let differs = |columns: &[ArrayRef], row| !has_values(&self.types, values)(columns, row);
             let meets_other_row = match (0..row).rfind(|&earlier| self.key(earlier) == self.key(row)) {
                 Some(earlier) => !put.deletes[earlier] && differs(put.rows.columns(), earlier),
                 None => self.values[self.key(row)].as_ref().is_some_and(|stored| differs(stored, 0)),
             };
-            if meets_other_row && count_holders(snapshot, self.table, put, row, values).await? != 1 {
+            if meets_other_row && !name_another_row(snapshot, self.table, put, row, values, *has_more_fields).await? {
                 self.made_up.push(row);
             }
         }
@@ -245,7 +245,7 @@ impl<'a> Replaced<'a> {
         let (large, unknown) = match self.rows[self.key(row - 1)].as_ref().or(under_old_key) {
             Some(old) => (
                 columns.iter().copied().find(|&it| may_be_omitted(old, it)),
-                columns.iter().copied().find(|it| is_behind_gap && !unless_large.contains(it)),
+                columns.iter().copied().find(|it| is_behind_gap && (old[*it].bytes > 0 || !unless_large.contains(it))),
             ),
             None => (None, nulls.once_large.filter(|_| is_behind_gap || nulls.replaces_row)),
         };

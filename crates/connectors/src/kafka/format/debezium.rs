@@ -171,9 +171,14 @@ impl Events {
             }
             ("d", Some(before), _) => {
                 event.check_key_of(before)?;
+                let earlier = deletion.filter(|it| it.position == position && it.is_last_of(rows));
                 rows.push(true);
                 before.copy_key(rows)?;
-                let key = key_of(rows, rows.len() - 1).into_iter().flatten().map(String::from).collect();
+                let key = Vec::from_iter(key_of(rows, rows.len() - 1).into_iter().flatten().map(String::from));
+                // Debezium has crashed between the halves. The insertion needs what the first deletion has removed.
+                if earlier.is_some_and(|it| it.key == key) {
+                    rows.truncate(rows.len() - 1);
+                }
                 let deletion = Deletion { position, key, logged: before.with(Presence::Value).collect() };
                 if let Some((column, Half::Insertion(key))) = self.other_half(before, position, Half::Deletion) {
                     return Ok(Effect::Doubt(stored_null_array(column, &key)));

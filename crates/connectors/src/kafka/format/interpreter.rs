@@ -184,7 +184,10 @@ impl Interpreter {
             }),
         };
         if let Ok(Effect::Rows(nulls)) = &mut effect {
-            nulls.once_large = nulls.columns.iter().copied().find(|&it| self.events.history.arrays.may_be_omitted(it));
+            let arrays = &self.events.history.arrays;
+            let may_be_unseen =
+                |it: usize| is_new_key && arrays.may_have_missed(it) && !nulls.unless_large.contains(&it);
+            nulls.once_large = nulls.columns.iter().copied().find(|&it| arrays.may_be_omitted(it) || may_be_unseen(it));
             (nulls.replaces_row, nulls.is_new_key, nulls.is_from_debezium) = (is_event, is_new_key, is_from_debezium);
         }
         self.events.history.arrays.follows_deletion = self.watches_arrays && is_deletion;

@@ -25,7 +25,7 @@ pub struct NullArrays {
     pub is_new_key: bool,
     /// Whether it is a change of key that the table may have had. It then follows the deletions of its old key and of its new one.
     pub may_be_repeated: bool,
-    /// One of the columns that has had a large array in any row.
+    /// One of the columns that has had a large array in any row; or, for a change of key, may have had one unseen.
     pub once_large: Option<usize>,
     /// Whether anything shows that Debezium wrote it.
     pub is_from_debezium: bool,
