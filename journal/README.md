@@ -101,7 +101,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [neighbours-of-a-change](neighbours-of-a-change.md) | windows that seek in all their changed partitions at once |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
-| [transactions](transactions.md); [independent tests of the fixes that came with format 28](testers-of-format-28.md); [what ties a copy to one history](history-markers.md) | Transactions of several writes |
+| [transactions](transactions.md); [what can't be decided](undecidable.md); [two logs on one store](two-logs.md); [one order and one read set for a transaction](ordered-transactions.md); [a change of key whose halves come apart](key-changes.md); [one gate for all suspicions](gate.md); [the whole day on one machine](day-on-one-machine.md); [independent tests of the fixes that came with format 28](testers-of-format-28.md); [what ties a copy to one history](history-markers.md) | Transactions of several writes |
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
 | [ordinary-sql](ordinary-sql.md) | calendars, the date in a view, recursion, functions and lesser types |

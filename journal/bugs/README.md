@@ -16,8 +16,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
 - [A Kafka sink that was created again deleted live rows for its readers](kafka-sink-deleted-live-rows.md)
 - [A Kafka sink whose worker was cut off sent a tombstone for a live key](cut-off-kafka-sink-sent-a-tombstone.md)
+- [A Kafka sink's tombstone deleted a live row whose key was spelt otherwise](kafka-sink-keys-spelt-otherwise.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
+- [A Kafka table said `running` for a minute after a partition's leader had fallen silent](kafka-leader-fell-silent.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
@@ -26,6 +28,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)
 - [A `DELETE` on a temporary table emptied the permanent one](swept-temporary-table.md)
+- [A `DROP` during an outage of the store cost a recovery](drop-in-an-outage-cost-a-recovery.md)
+- [A `DROP` took a `READ ONLY` block's rights away](drop-ended-a-blocks-reads.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
 - [A `TRUNCATE` took away the checks of earlier statements](truncate-dropped-checks.md)
@@ -35,6 +39,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
+- [A backup never ended if objects were replaced faster than it copied them](backup-outrun-by-writes.md)
 - [A backup said "Backed up", and had other data or none](backup-of-other-data.md)
 - [A backup that took over ten minutes never ended](long-backup-never-ended.md)
 - [A backup to a destination that failed from the start was silent for minutes](backup-blamed-its-pin.md)
@@ -48,10 +53,15 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
+- [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
+- [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
+- [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
+- [A commit's record that outgrew etcd stopped all commits](record-outgrew-etcd.md)
+- [A connected subscriber got `72000` after its view had trailed for long](subscriber-outlived-by-trailing.md)
 - [A connection that PostgreSQL ended was reported as a wrong option](broken-lookup-blamed-on-options.md)
 - [A connection to PostgreSQL that was cut while it opened was reported as a wrong option](connection-cut-while-it-opened.md)
 - [A coordinator founded a new cluster on an empty mount point](founded-on-a-mount-point.md)
@@ -65,8 +75,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
+- [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
 - [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
+- [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
@@ -79,13 +91,16 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A followed inet had its mask when cast to name](inet-cast-to-name.md)
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
 - [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
+- [A followed table's copy could start over for ever, in silence](copy-started-over-in-silence.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
 - [A function's `RETURN` body took its arguments' collation](collation-in-a-return-body.md)
 - [A join never ended, and kept pausing merges](join-without-end.md)
+- [A join of ten rows waited for another view's long backfill](small-join-waited-for-an-index.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A kept search missed spilled rows](search-missed-spilled-rows.md)
 - [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
+- [A large array became NULL by a change of key before an attach](debezium-null-array-in-a-backlog.md)
 - [A large backfill kept small views waiting](backfill-held-up-small-views.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
@@ -96,15 +111,21 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
+- [A lost second copy was never noticed](lost-spare-unnoticed.md)
+- [A machine that was installed again left etcd a member short](etcd-a-member-short.md)
 - [A message was read by another schema with the same id](schema-of-another-context.md)
+- [A new change of key was taken for a repeat](debezium-new-change-taken-for-a-repeat.md)
+- [A new leader deleted nothing for 20 s](new-leader-kept-all-garbage.md)
 - [A new leader deleted objects that a worker was reading](new-leader-deleted-under-a-read.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
+- [A newer leader upgraded the log if no old worker answered at that instant](upgrade-while-old-workers-were-down.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A plain `CREATE USER` could read everything](new-user-read-everything.md)
+- [A plain view whose owner lacked a right stopped even an admin above it](plain-view-beneath-a-materialized-one.md)
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
 - [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
@@ -112,18 +133,23 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [A registry's reused id had messages read by the wrong schema](registry-reused-an-id.md)
 - [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
 - [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)
+- [A replacement waited for an unrelated one](replacements-took-turns.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
+- [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
+- [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
+- [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
@@ -137,25 +163,32 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink let a type of another kind round or cut a value](rounded-by-a-type-of-another-kind.md)
 - [A sink said `running` while its receiver had other rows](receiver-taken-on-trust.md)
 - [A sink sent a failing view as if it were empty](sink-of-a-failing-view.md)
+- [A sink stayed down when rows exchanged unique values, or a cascade would take rows that stay](sink-held-by-a-unique-index.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
+- [A sink's replaced worker sent later commits than its successor](replaced-sink-sent-later-commits.md)
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
+- [A sound worker was left out as all links slowed down, or recovered](link-narrow-by-an-older-measure.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)
 - [A spill ran a statement after a later one](spill-reordered-statements.md)
 - [A stale read trusted a replacement's key for the old query's rows](stale-read-trusted-a-new-key.md)
+- [A stale read waited after `RENAME COLUMN`](stale-read-waited-after-a-rename.md)
+- [A standby deposed a leader that was no worse off](needless-takeovers.md)
 - [A standby that reached no node kept taking the lead](a-standby-that-reached-no-node-kept-taking-the-lead.md)
 - [A statement acted on whatever had its name by then](name-taken-meanwhile.md)
 - [A statement that failed had written its rows](error-after-the-commit.md)
 - [A store that was slow for all kept newcomers out](a-slow-store-kept-newcomers-out.md)
+- [A straggler that had recovered could keep its small share for ever](mended-straggler-kept-its-weight.md)
 - [A stranger could fill a worker's memory through the Flight port](stranger-filled-memory.md)
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A stream that the network delayed fenced its successor](delayed-stream.md)
+- [A string that failed had refreshed a followed table](failed-string-refreshed-a-followed-table.md)
 - [A string that failed had removed rows](failed-string-left-changes.md)
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
@@ -177,6 +210,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
+- [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
 - [A user with only `INSERT` could overwrite any row](insert-right-replaced-rows.md)
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
@@ -184,6 +218,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
+- [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
@@ -194,16 +229,19 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
 - [A view's window function could build values of any size](window-values-not-counted.md)
+- [A worker that alone couldn't read an object was left out late](failed-read-looked-into-late.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
 - [A worker with another key took a database's tables down, also after it had left](password-replaced-under-another-key.md)
+- [A worker with slow uploads stayed in while its epochs spilled](slow-spills-went-unmeasured.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
 - [Acknowledged rows went to another store](rows-in-another-store.md)
 - [After `ADD COLUMN`, a dump gave aliases and whole rows other columns](dump-after-add-column.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
+- [After a recovery, a sink that was down showed as `running`](down-sink-shown-as-running.md)
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
@@ -214,6 +252,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An export misreported its outcome](export-outcomes.md)
+- [An object whose reads hung after their first bytes stopped all commits](read-that-hung-halfway.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
@@ -221,9 +260,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
 - [Another `start_at` doubled the rows of an attached table without a key](kafka-start-doubled-rows.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
+- [Another program's logical message was held in memory](logical-message-in-memory.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Anyone who could create a view could read any table in `public`](view-read-what-its-owner-could-not.md)
 - [Avro and Protobuf values changed on their way through JSON](binary-values-through-json.md)
+- [Avro's floats lost digits in `numeric` columns and in unions](floats-printed-and-parsed.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
 - [Backups that built on a damaged object succeeded, and couldn't be restored](backup-on-a-damaged-one.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
@@ -234,6 +275,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
 - [Chaos blamed the subscriber of a view that trailed](chaos-blamed-a-trailing-views-subscriber.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
+- [Closing a day dropped rows that had been counted](closing-a-day-dropped-late-rows.md)
 - [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
@@ -242,6 +284,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Debezium's deletions removed the wrong rows](debezium-wrong-row-deleted.md)
 - [Debezium's times were read in the wrong units](debezium-units.md)
 - [Deleted rows stayed where nothing dated a gap](kafka-tombstones-unproven.md)
+- [Deleting the row with key 0 blocked its table](debezium-deletion-of-key-zero.md)
 - [Deletions that hung in a folder stopped all commits](hanging-deletions-stopped-commits.md)
 - [Dropping a followed table that was locked could fail a write upstream](publication-dropped-under-a-locked-table.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
@@ -253,6 +296,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
 - [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
+- [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
@@ -261,6 +305,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Kafka tables of the first release kept its unsafe defaults](kafka-first-release-defaults.md)
 - [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
+- [Loads ignored what a Parquet file says of its columns](parquet-annotations-were-ignored.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
 - [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
 - [Many backfills took a worker to twice its memory](many-backfills-passed-memory.md)
@@ -271,6 +316,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Merges and backfills took the epochs' cores](background-work-shared-the-epochs-cores.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [No garbage was deleted from a bucket that answers `DeleteObjects` with 404](bulk-deletes-answered-with-404.md)
 - [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
@@ -279,6 +325,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
+- [One machine's clock hid a lost tombstone](one-clock-hid-a-tombstone.md)
 - [One node that restarted with a newer binary stopped the running cluster](newer-node-upgraded-the-log.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
@@ -311,34 +358,44 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
+- [Sound workers were left out in a cascade](cascade-of-suspicion.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
+- [Temporary tables outlived a drain, and others saw their names](temporary-tables-outlived-a-drain.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
+- [The check that a key is free depended on the path](delete-dropped-a-key-check.md)
 - [The closing recipe left rows out](closing-recipe.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
 - [The drill with sources failed once, and its log was lost](a-drill-that-failed-once.md)
+- [The leader's wrong clock changed `now()` in views](leaders-clock-changed-views.md)
 - [The ledger refused reads that fitted](ledger-charged-too-much.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
 - [The mark of a known issue excused any failure](known-issues-excused-anything.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
+- [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
+- [The status gave `57P03` if the store failed just after DDL](status-after-ddl-in-an-outage.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
+- [The token of a replaced table fenced the newer producer](token-of-a-replaced-table.md)
 - [Three more corners of types and zones differed from PostgreSQL](names-in-lists-and-zones-after-a-colon.md)
 - [Totals silently lacked the rejected messages of a table without a key](kafka-keyless-rejects.md)
+- [True NULLs blocked a table that was upgraded or attached](debezium-true-nulls-in-older-tables.md)
 - [Twenty short statements made the catalog too large to start from](catalog-without-a-bound.md)
+- [Two behaviours of Kafka tables were lost together with their tests](kafka-checks-that-were-lost.md)
+- [Two clusters on one store deleted each other's objects](two-logs-on-one-store.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
@@ -346,13 +403,16 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Values changed on their way from Parquet into a column](parquet-values-printed-and-parsed.md)
 - [Values leaked through a reject's error, `ADD COLUMN` and `EXPLAIN`](values-leaked-past-grants.md)
+- [Views kept wrong plans through an upgrade](upgrade-kept-wrong-plans.md)
 - [Views that began to trail at different epochs made the commit record too large for the log](commit-record-outgrew-the-log.md)
 - [Views that didn't fit were let in, and a backfill was never stopped](views-that-did-not-fit.md)
 - [Views that fitted at a fast moment overloaded the cluster afterwards](views-admitted-at-a-fast-moment.md)
 - [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
+- [While the log was down, `/metrics` gave a series without a password](metric-without-a-password.md)
 - [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
+- [Without either copy of a manifest, not even a `DROP` got through](lost-manifest-stopped-drops.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
@@ -362,22 +422,29 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
+- [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
 - [`FROM` was dropped after a column named `leading`, `trailing` or `both`](from-dropped-after-a-word-of-trim.md)
+- [`GRANT UPDATE` didn't reach an open stream](grant-missed-an-open-stream.md)
 - [`IF NOT EXISTS` didn't wait in a block with another change](if-not-exists-in-a-block.md)
 - [`IS NULL` of a followed composite value ignored its fields](null-test-of-a-composite.md)
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
+- [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
+- [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
+- [`age(date)` was an hour off where the zone skipped midnight](age-of-a-skipped-midnight.md)
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`lag_seconds` was lower than the age of a missing row](lag-that-was-too-low.md)
 - [`rebuild-log` and `restore` refused the certificates of `deploy/`](commands-refused-the-nodes-certificates.md)
+- [`rebuild-log` let a paused site serve old rows, if the new log had the old one's address](paused-site-at-the-same-address.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
+- [`rebuild-log` took a copy for the original, and refused stores that it could have mended](store-behind-its-log.md)
 - [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
 - [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
