@@ -33,7 +33,8 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | --- | --- |
 | [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
-| [shedding](shedding.md); [views that wait: lanes, a reservation, and one clock](progress.md) | making the youngest views trail under overload, and when they return |
+| [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
+| [progress](progress.md) | views that wait: lanes, a reservation, and one clock |
 | [executor](executor.md) | one executor for each worker, in place of thread priorities |
 | [trials](trials.md) | admitting and shedding views by running them |
 | [margins](margins.md) | why shedding fed itself, and a deadline in reserve |
@@ -57,16 +58,20 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [commit-log](commit-log.md) | where commits are decided |
 | [commit-cost](commit-cost.md) | manifests as deltas, three uploads for a commit, hedges by priority, collecting without a listing |
 | [identity](identity.md) | telling a cluster from its copies, and a process from its namesakes: every link and stored position |
+| [undecidable](undecidable.md) | what can't be decided |
+| [two-logs](two-logs.md) | two logs on one store |
 | [bucket-faults](bucket-faults.md) | telling damage from an outage, and a dead connection from a narrow link; spares; the way out of a full disk |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
+| [gate](gate.md) | one gate for all suspicions |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [clocks](clocks.md) | which clock may decide what |
 | [placement](placement.md) | Placement on a ring |
 | [generation-cost](generation-cost.md) | The cost of a generation |
 | [stragglers](stragglers.md) | Slow workers |
 | [fail-slow](fail-slow.md) | Workers that fail slowly |
-| [stored-plans](stored-plans.md); [stored definitions: bound by reference, shown by probing](stored-definitions.md) | Stored physical plans |
+| [stored-plans](stored-plans.md) | Stored physical plans |
+| [stored-definitions](stored-definitions.md) | stored definitions: bound by reference, shown by probing |
 | [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |
 
@@ -90,6 +95,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
 | [day-on-120](day-on-120.md) | the same on 120: one key for all probes, deletions through one gateway, and hot keys whose owners seemed slow |
+| [day-on-one-machine](day-on-one-machine.md) | the whole day on one machine |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 
 | what users meet | |
@@ -101,7 +107,8 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [neighbours-of-a-change](neighbours-of-a-change.md) | windows that seek in all their changed partitions at once |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
-| [transactions](transactions.md); [what can't be decided](undecidable.md); [two logs on one store](two-logs.md); [one order and one read set for a transaction](ordered-transactions.md); [a change of key whose halves come apart](key-changes.md); [one gate for all suspicions](gate.md); [the whole day on one machine](day-on-one-machine.md); [independent tests of the fixes that came with format 28](testers-of-format-28.md); [what ties a copy to one history](history-markers.md) | Transactions of several writes |
+| [transactions](transactions.md) | Transactions of several writes |
+| [ordered-transactions](ordered-transactions.md) | one order and one read set for a transaction |
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
 | [ordinary-sql](ordinary-sql.md) | calendars, the date in a view, recursion, functions and lesser types |
@@ -109,12 +116,15 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |
 | [bulk-loads](bulk-loads.md) | `COPY` from Parquet and CSV on all workers, and attaching a topic afterwards |
-| [kafka-order](kafka-order.md); [what a gap in a compacted topic may have held](kafka-gaps.md) | The order between a topic's partitions |
+| [kafka-order](kafka-order.md) | The order between a topic's partitions |
+| [kafka-gaps](kafka-gaps.md) | what a gap in a compacted topic may have held |
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
+| [key-changes](key-changes.md) | a change of key whose halves come apart |
 | [binary-formats](binary-formats.md) | Avro and Protobuf, by way of JSON |
 | [source-columns](source-columns.md) | Adding and dropping the columns of a table with a source |
 | [publications](publications.md) | Following a publication that others own, and a failover |
+| [history-markers](history-markers.md) | what ties a copy to one history |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
@@ -139,7 +149,10 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
-| [testers](testers.md); [independent tests of `586a21a3`](testers-of-586a21a3.md) | what independent testers found once those checks were quiet, and the leads that are left |
+| [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
+| [testers-of-format-28](testers-of-format-28.md) | independent tests of the fixes that came with format 28 |
+| [testers-of-586a21a3](testers-of-586a21a3.md) | independent tests of `586a21a3` |
+| [seeded-checks](seeded-checks.md) | two checks that a new statement or function must join |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |

@@ -1,6 +1,6 @@
 # Independent tests of the fixes that came with format 28
 
-Three testers, all models, read those fixes and tried to break them on real processes, for half an hour each. **All of these finds are open,** and the suite has no tests of them yet.
+Three testers, all models, read those fixes and tried to break them on real processes, for half an hour each. [bugs/](bugs/README.md) has their fixes, and [the known issues](../docs/known-issues.md) what is left of the second under Operations.
 Causes are from reading. "Old" is `586a21a3`; where it passes, the find is a regression.
 
 ## Transactions, definitions and rights

@@ -37,7 +37,6 @@ use crate::{Epoch, RelationId, Result, SqlState};
 
 /// One change to the catalog, already checked against it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a barrier carries few")]
 pub enum Definition {
     /// Adds a relation, under [`Catalog::next_id`].
     Create(RelationId, Relation),
