@@ -213,8 +213,16 @@ def test_a_revoke_of_usage_fails_the_commit_of_a_block_that_has_written(cluster)
     assert cluster.value("SELECT count(*) FROM live.t") == 2
 
 
-@pytest.mark.parametrize("grant", ["GRANT SELECT ON pay TO ana", "GRANT payroll TO ana", "GRANT reader TO analysts"])
-def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, grant):
+@pytest.mark.parametrize(
+    "newcomer, grants",
+    [
+        ("ana", ["GRANT SELECT ON pay TO ana"]),
+        ("ana", ["GRANT payroll TO ana"]),
+        ("ana", ["GRANT reader TO analysts"]),
+        ("cy", ["GRANT SELECT ON pay TO PUBLIC", f"CREATE USER cy PASSWORD '{team.PASSWORD}'"]),
+    ],
+)
+def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, newcomer, grants):
     def subscribe(user, since):
         session = team.log_in(cluster, user)
         session.execute(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay SINCE {since}")
@@ -223,9 +231,9 @@ def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, grant):
     cluster.sql("CREATE ROLE payroll; GRANT SELECT ON pay TO payroll, bob")
     cluster.sql("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay", "FETCH 1 c")
     before = cluster.value("SELECT current_epoch()")
-    cluster.sql("DELETE FROM pay", grant)
+    cluster.sql("DELETE FROM pay", *grants)
     after = cluster.value("SELECT current_epoch()")
     with refused("72000", "without SINCE"):
-        subscribe("ana", before)
-    assert subscribe("ana", after)[0] >= after
+        subscribe(newcomer, before)
+    assert subscribe(newcomer, after)[0] >= after
     assert subscribe("bob", before)[0] >= before

@@ -19,8 +19,8 @@ pub(crate) fn note(catalog: &Catalog, definitions: &[Definition], epoch: Epoch) 
     definitions.iter().for_each(|definition| after.apply(definition));
     for name in after.users().keys() {
         let [then, now] = [catalog, &after].map(|it| Rights::of(it, Principal::Named(name.clone())));
-        let gained =
-            after.retentions().keys().filter(|&&id| !now.is_admin() && now.may_select(id) && !then.may_select(id));
+        let had_it = |id| catalog.users().contains_key(name) && then.may_select(id);
+        let gained = after.retentions().keys().filter(|&&id| !now.is_admin() && now.may_select(id) && !had_it(id));
         notes.extend(gained.map(|&id| Definition::NoteReader(id, name.clone(), epoch)));
     }
     notes
