@@ -81,10 +81,11 @@ impl Link {
         Some(Transfer { bytes, time: longest.time.mul_f64(bytes as f64 / longest.bytes.max(1) as f64) })
     }
 
-    /// When it was last about as slow as that.
+    /// When the last reading began in which it was about as slow as that. It may have recovered before that reading's end.
     fn slow_until(&self) -> Option<Duration> {
         let rate = self.at_its_slowest(Duration::MAX)?.rate();
-        self.0.iter().rfind(|(_, transfer)| transfer.rate() <= rate * MIN_GAIN).map(|(at, _)| *at)
+        let last = self.0.iter().rposition(|(_, transfer)| transfer.rate() <= rate * MIN_GAIN)?;
+        Some(self.0[last.saturating_sub(1)].0)
     }
 }
 
