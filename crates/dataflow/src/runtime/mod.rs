@@ -95,6 +95,10 @@ pub struct Dataflow {
     catalog: Catalog,
     graphs: Graphs,
     state: State,
+    /// The commit that it has resumed from.
+    start: Epoch,
+    /// Until the first epoch, if `state` lacks some partitions for that reason.
+    lost_manifest: Option<checkpoint::LostManifest>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -137,6 +141,8 @@ impl Dataflow {
             catalog: Catalog::default(),
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
+            start,
+            lost_manifest: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -175,6 +181,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
+        self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
@@ -330,6 +337,8 @@ impl Dataflow {
             state,
             stages: &self.stages,
             reservations: &self.reservations,
+            start: self.start,
+            behind: self.views.iter().filter(|(_, view)| view.build.is_some()).map(|(&id, _)| id).collect(),
             barrier,
         };
         let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::memory::metered;
-use seamline_core::write::{Action, BulkWrite, Operation, RowMap, Step, Transaction};
+use seamline_core::write::{Action, BulkWrite, Operation, RowMap, Seen, Step, Transaction};
 use seamline_core::{Changes, Error, RelationId, Result};
 use seamline_store::{Key, Sorted, State, Trace, retry};
 
@@ -22,10 +22,9 @@ use crate::selection::Selector;
 
 /// Each worker's share of a transaction.
 pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchange) -> Vec<Share> {
-    let Transaction { predicates, bulk, puts, postponements, .. } = transaction;
+    let Transaction { reads, bulk, puts, postponements, .. } = transaction;
     let blank = Share {
-        predicates: predicates.clone(),
-        bulk: bulk.clone(),
+        reads: reads.clone(),
         has_puts: !puts.is_empty(),
         postponements: *postponements,
         ticket: transaction.ticket,
@@ -40,14 +39,30 @@ pub(super) fn shares(transaction: &Transaction, state: &State, exchange: &Exchan
         (0..).zip(partitions).for_each(|(row, it)| owned.entry(exchange.ownership.owner(it)).or_default().push(row));
         Vec::from_iter(owned.into_iter().map(|(owner, own)| (owner, rows.take(&own.into()))))
     };
+    let steps_by_owner = |table: RelationId, steps: &[Step]| {
+        let mut all = vec![Vec::new(); exchange.workers];
+        for Step { rows, operation } in steps {
+            for (owner, rows) in by_owner(table, rows) {
+                all[owner].push(Step { rows, operation: operation.clone() });
+            }
+        }
+        all
+    };
+    for write in bulk {
+        if let &BulkWrite::Withdrawal(table, ref steps) = write {
+            for (share, own) in shares.iter_mut().zip(steps_by_owner(table, steps)) {
+                share.bulk.push(BulkWrite::Withdrawal(table, own));
+            }
+        } else {
+            shares.iter_mut().for_each(|share| share.bulk.push(write.clone()));
+        }
+    }
     let mut row_counts = BTreeMap::<_, u64>::new();
     for (&table, steps) in &transaction.steps {
-        for Step { rows, operation } in steps {
-            *row_counts.entry(table).or_default() +=
-                if let Operation::Expect = operation { 0 } else { rows.len() as u64 };
-            for (owner, rows) in by_owner(table, rows) {
-                shares[owner].steps.entry(table).or_default().push(Step { rows, operation: operation.clone() });
-            }
+        let writes = steps.iter().filter(|step| !matches!(step.operation, Operation::Expect));
+        row_counts.insert(table, writes.map(|step| step.rows.len() as u64).sum());
+        for (share, own) in shares.iter_mut().zip(steps_by_owner(table, steps)) {
+            share.steps.insert(table, own);
         }
     }
     for put in puts {
@@ -74,12 +89,7 @@ impl Writer<'_> {
         searches: &mut Searches,
         dml_changed_bytes: &mut usize,
     ) -> Result<Result<Vec<u64>>> {
-        let mut tried = Ok(());
-        // All are tried, so that their searches run at the same time.
-        for predicate in &share.predicates {
-            let changes = resolved.changes.entry(predicate.table).or_default();
-            tried = tried.and(self.dml(predicate, turn, changes, searches, BytesTaken::default()).await?.map(drop));
-        }
+        let mut tried = self.check_reads(&share.reads, turn, resolved, searches).await?;
         if let Err(error) = tried {
             return Ok(Err(error));
         }
@@ -91,11 +101,24 @@ impl Writer<'_> {
                 self.expect_layer(layer, resolved);
             }
         }
-        let mut may_have_new_keys = false;
+        let (mut may_have_new_keys, mut withdrawn_bytes) = (false, 0);
         for write in &share.bulk {
             tried = match write {
                 BulkWrite::Layer(layer) => {
                     self.add_layer(layer, resolved, (!may_have_new_keys).then_some(searches)).await?
+                }
+                &BulkWrite::Withdrawal(table, ref steps) => {
+                    // It has the room that the old rows of its keys would have taken as those of puts.
+                    let taken = BytesTaken { own: withdrawn_bytes, ..taken };
+                    let own =
+                        Share { steps: [(table, steps.clone())].into(), ticket: share.ticket, ..Share::default() };
+                    self.run_steps(&own, turn, resolved, taken).await?.map(|changes| {
+                        for edited in changes.into_values() {
+                            withdrawn_bytes += edited.bytes();
+                            resolved.changes.entry(table).or_default().held.push(edited);
+                            parts.push(table);
+                        }
+                    })
                 }
                 BulkWrite::Dml(dml) => {
                     may_have_new_keys |= !matches!(dml.action, Action::Delete(_));
@@ -113,8 +136,12 @@ impl Writer<'_> {
             }
         }
         if tried.is_ok() {
-            let outcome = self.run_steps(share, turn, resolved, taken).await?;
-            tried = outcome.map(|bytes| *dml_changed_bytes += taken.own + bytes);
+            tried = self.run_steps(share, turn, resolved, taken).await?.map(|changes| {
+                *dml_changed_bytes += taken.own + withdrawn_bytes + changes.values().map(Sorted::bytes).sum::<usize>();
+                for (table, edited) in changes {
+                    self.keep(table, edited, resolved.changes.entry(table).or_default());
+                }
+            });
         }
         if tried.is_ok() {
             return Ok(Ok(counts));
@@ -126,6 +153,9 @@ impl Writer<'_> {
             parts.into_iter().for_each(|table| drop(resolved.changes.entry(table).or_default().held.pop()));
         }
         // A postponed transaction needs its finished searches again, however long the others take.
+        for Seen { read, .. } in &share.reads {
+            searches.conclude(read.relation, &read.selection.filter, &tried, self.barrier.at);
+        }
         for write in &share.bulk {
             if let BulkWrite::Dml(dml) = write
                 && let Action::Delete(selection) | Action::Update(selection, _) = &dml.action
@@ -138,29 +168,23 @@ impl Writer<'_> {
         Ok(tried.map(|()| counts))
     }
 
-    /// Has all workers vote on a transaction's steps. If they pass, keeps their changes and returns the size of those.
+    /// Has all workers vote on a transaction's steps. The inner result has their changes here.
     async fn run_steps(
         &self,
         share: &Share,
         turn: Turn,
-        resolved: &mut Resolved,
+        resolved: &Resolved,
         taken: BytesTaken,
-    ) -> Result<Result<usize>> {
-        let (so_far, partition_count) = (&*resolved, self.exchange.ownership.partition_count());
-        let latest = |table| self.latest(table, so_far);
+    ) -> Result<Result<BTreeMap<RelationId, Sorted>>> {
+        let partition_count = self.exchange.ownership.partition_count();
+        let latest = |table| self.latest(table, resolved);
         let run = || turn.run(changes(self.host, share, latest, partition_count, taken));
         let free = share.steps.iter().try_for_each(|(&table, steps)| {
             steps.iter().try_for_each(|step| self.reservations.check_rows(share.ticket, table, &step.rows))
         });
         let own = if let Err(reserved) = free { Err(reserved) } else { retry(run).await };
         let (verdict, _) = self.exchange.vote(own.as_ref().map(|_| 0).map_err(Error::clone), Vec::new()).await?;
-        Ok(verdict.and(own).map(|changes| {
-            let bytes = changes.values().map(Sorted::bytes).sum();
-            for (table, edited) in changes {
-                self.keep(table, edited, resolved.changes.entry(table).or_default());
-            }
-            bytes
-        }))
+        Ok(verdict.and(own))
     }
 }
 
