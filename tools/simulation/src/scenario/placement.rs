@@ -85,16 +85,17 @@ impl Scenario {
         mark.hit();
     }
 
-    /// Whatever ails most workers but lets commits go on, two thirds of them stay. Once it ends, each gets its share back and every
+    /// Whatever ails most workers but lets commits go on, at most a third or one zone go. Once it ends, each gets its share back and every
     /// view is fresh or refused, although the producers go on.
     pub(super) fn ail_in_numbers(&mut self) {
         let (world, mut workers) = (self.cluster.world, self.cluster.workers());
-        let least = workers.len() - (workers.len() + 1) / 3;
+        let all = workers.clone();
         let most_stay = |_: &Self| {
-            assert!(
-                world.audit().latest().expect("a commit").commit.members.len() >= least,
-                "over a third are left out"
-            );
+            let (audit, mut out) = (world.audit(), all.clone());
+            let latest = audit.latest().expect("a commit");
+            out.retain(|name| latest.commit.members.iter().all(|member| member.name != *name));
+            let is_one_zone = out.iter().all(|name| audit.placement.zones[name] == audit.placement.zones[out[0]]);
+            assert!(out.len() <= (all.len() + 1) / 3 || is_one_zone, "over a third are left out");
         };
         workers.remove(dice::within(0..workers.len()));
         let trouble = dice::pick(&[Trouble::Unpingable as fn(Name) -> Trouble, Trouble::SlowUploads]);
