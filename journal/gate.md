@@ -33,5 +33,8 @@ So a suspect that passes gives the others time for one more probe.
 The simulation asserts the third at each commit of every seed. Once faults end, every worker must have an even share within three minutes, and every view must be fresh or refused within one more.
 The seeds from 6,300,000 ail all workers but one, and require the same while producers go on.
 
+Of 400 fresh seeds with zones and slow or ailing workers, two failed. One was [a bug](bugs/link-narrow-by-an-older-measure.md); in the other a whole zone went, which the new story's check had not allowed.
+Seed 6300000 catches a gate that lets any number go.
+
 A seed is too short for a deadline of minutes. So planted mistakes in such rules name a test of the leader instead: six for the gate and the weights, two for the handover's deadline,
 two for the clock of progress, and one for the deadline of a view that waits for a bulk shuffle.

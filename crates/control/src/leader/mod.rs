@@ -610,7 +610,8 @@ impl Leader {
                         waited >= *wait
                             || commit.members.iter().all(|it| is_back(&it.name) || self.silent.contains(&it.name))
                     }
-                    None => candidates >= self.settings.expected_workers,
+                    // One that has come and been left out is not waited for, as in any other cluster.
+                    None => self.roster.links(Role::Worker).len() >= self.settings.expected_workers,
                 };
                 if (gathered || at_once) && waited >= TICK * self.attempts.min(20) {
                     self.generation = Generation(self.generation.0 + 1);

@@ -6,6 +6,13 @@ fn a_new_cluster_waits_for_its_workers_and_commits_at_once() {
 }
 
 #[test]
+fn a_new_cluster_does_not_wait_for_a_worker_that_it_has_left_out() {
+    let mut story = Story::new(true);
+    story.stall(UPLOADS).connect("a").connect("b").is_cut = |_, to| to == "b";
+    assert_eq!(starts(story.report("a", Progress::Unreachable("b".into())).resume().wait(1_000)), "aaabbb aaaaaa");
+}
+
+#[test]
 fn a_lost_workers_partitions_go_to_the_others_and_uncommitted_epochs_are_void() {
     let mut story = Story::running(true);
     story.wait(500).lose("b").expect("2; 3; stop");
