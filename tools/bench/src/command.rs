@@ -366,7 +366,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
             tokio::time::sleep(WARM_UP).await;
             let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
             // A change that a backfill held up goes on ageing after it.
-            run.catch_up_within(options.staleness_limit()).await.map(|()| built)
+            run.catch_up().await.map(|()| built)
         };
         let built = play.await?;
         // The checks needn't bear a scenario's load, nor any in a run that is late already.

@@ -262,17 +262,6 @@ impl Run {
         self.staleness.catch_up().await
     }
 
-    /// The same, but a cluster that doesn't catch up under the load is only late if it does so without.
-    pub(crate) async fn catch_up_within(&self, limit: Duration) -> Result<()> {
-        let began = Instant::now();
-        if let Ok(Ok(())) = tokio::time::timeout(limit, self.catch_up()).await {
-            return Ok(());
-        }
-        self.judge_time(false, format!("the load was stopped, as views hadn't caught up in {:.0?}", began.elapsed()));
-        self.load.set_rate(0);
-        self.catch_up().await
-    }
-
     /// Notes a missed limit for the verdict. The run goes on, so that its views are still checked.
     pub(crate) fn judge_time(&self, is_in_time: bool, otherwise: String) {
         self.delays.lock().extend((!is_in_time).then_some(otherwise));

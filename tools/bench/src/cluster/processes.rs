@@ -44,6 +44,11 @@ impl Processes {
         Self { running: Mutex::new(nodes.into_iter().map(|node| (node.name.clone(), node)).collect()), dir, cores }
     }
 
+    /// The names of the workers that should be running.
+    pub(crate) fn workers(&self) -> Vec<String> {
+        self.running.lock().values().filter(|node| node.sql.is_some()).map(|node| node.name.clone()).collect()
+    }
+
     /// The most memory that any one worker holds now. If a node is gone, the error says which, with
     /// the end of its log.
     pub(crate) fn most_rss_kib(&self) -> Result<u64> {

@@ -1,7 +1,10 @@
 //! One thing befalls the machines of a cluster at half of its capacity, in the middle of the backfills.
 //!
 //! The scans are slowed to last until then. The run fails if a view does, or if any ended too early to be disturbed.
+//! It also fails unless the cluster has *settled* a minute after the disturbance: all views are fresh, and every worker has its share.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +25,9 @@ const SCAN_SECONDS: u64 = 40;
 /// A slow worker is stopped for a part of each period of this length.
 const SLOW_PERIOD: Duration = Duration::from_millis(200);
 const SLOW_FOR: Duration = Duration::from_secs(45);
+/// How long after the disturbance has ended the cluster may be unsettled, and for how long it must then stay settled.
+const SETTLES_WITHIN: Duration = Duration::from_secs(60);
+const SETTLED_FOR: Duration = Duration::from_secs(10);
 const ZONES: usize = 3;
 
 /// What befalls the cluster.
@@ -90,23 +96,24 @@ impl Disturbance {
 
         let began = Instant::now();
         drill.during(self.inflict(run, processes, &workers, joiner)).await?;
-        let took = began.elapsed();
-        drill.watch(aftermath).await?;
-        let staleness_from = |second| run.staleness_during(began + Duration::from_secs(second)..Instant::now()).max;
-        let fresh_after = (0..began.elapsed().as_secs()).find(|&second| staleness_from(second) <= PROMISE);
-        println!(
-            "disturbed_for_s={} staleness_before_s={} staleness_disturbed_s={} fresh_after_s={} rescanned_s={}",
-            seconds(took),
-            seconds(run.staleness_during(created..began).max),
-            seconds(staleness_from(0)),
-            fresh_after.map_or("never".into(), |second| second.to_string()),
-            seconds(drill.setback_since(began).1),
-        );
-
-        for View { name, .. } in views {
-            run.cluster.query(&format!("ALTER MATERIALIZED VIEW {name} SET backfill_rate_limit = DEFAULT")).await?;
-        }
-        drill.await_ready(views, created).await
+        let (took, are_ready) = (began.elapsed(), Cell::new(false));
+        let finish = async {
+            drill.watch(aftermath).await?;
+            println!(
+                "disturbed_for_s={} staleness_before_s={} staleness_disturbed_s={} rescanned_s={}",
+                seconds(took),
+                seconds(run.staleness_during(created..began).max),
+                seconds(run.staleness_during(began..Instant::now()).max),
+                seconds(drill.setback_since(began).1),
+            );
+            for View { name, .. } in views {
+                run.cluster.query(&format!("ALTER MATERIALIZED VIEW {name} SET backfill_rate_limit = DEFAULT")).await?;
+            }
+            drill.await_ready(views, created).await.inspect(|_| are_ready.set(true))
+        };
+        let (built, settled_after) = tokio::try_join!(finish, await_settling(run, &are_ready))?;
+        println!("settled_after_s={}", seconds(settled_after));
+        Ok(built)
     }
 
     async fn inflict(self, run: &Run, processes: &Processes, workers: &[String], joiner: Option<Node>) -> Result<()> {
@@ -144,6 +151,38 @@ impl Disturbance {
             }
         }
     }
+}
+
+/// Watches the cluster from the end of a disturbance, until it stays settled and the new views `are_ready`. Returns how long it
+/// was unsettled.
+async fn await_settling(run: &Run, are_ready: &Cell<bool>) -> Result<Duration> {
+    let (ended, mut unsettled_for) = (Instant::now(), Duration::ZERO);
+    while !are_ready.get() || ended.elapsed() < unsettled_for + SETTLED_FOR {
+        let since = Instant::now();
+        sleep(Duration::from_millis(500)).await;
+        let short = short_of_their_share(run).await?;
+        let staleness = run.staleness_during(since..Instant::now()).max;
+        if staleness > PROMISE || !short.is_empty() {
+            unsettled_for = ended.elapsed();
+            ensure!(
+                unsettled_for <= SETTLES_WITHIN,
+                "{unsettled_for:.0?} after the disturbance, staleness is {staleness:.1?}, and the workers that lack their share are {short:?}"
+            );
+        }
+    }
+    Ok(unsettled_for)
+}
+
+/// The workers that are running, and have under three quarters of an equal share of the partitions.
+async fn short_of_their_share(run: &Run) -> Result<Vec<String>> {
+    let mut shares = BTreeMap::new();
+    for node in run.cluster.query("SELECT name, partitions FROM seamline.nodes WHERE partitions > 0").await? {
+        shares.insert(text(&node, 0)?.to_owned(), text(&node, 1)?.parse::<usize>()?);
+    }
+    let mut workers = run.cluster.processes().map(Processes::workers).unwrap_or_default();
+    let equal_share = shares.values().sum::<usize>() / workers.len().max(1);
+    workers.retain(|name| shares.get(name).is_none_or(|&share| 4 * share < 3 * equal_share));
+    Ok(workers)
 }
 
 async fn leader(run: &Run) -> Result<String> {

@@ -79,9 +79,7 @@ pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize
 
         if counted == times {
             summarise(&costs);
-            if let Err(error) = costs.iter().try_for_each(Cost::check) {
-                run.judge_time(false, error.to_string());
-            }
+            costs.iter().try_for_each(Cost::check)?;
             return Ok(built);
         }
         run.check_and_drop(views).await?;
