@@ -1,12 +1,13 @@
 """When a steady load no longer fits, the youngest views trail and the oldest stay fresh."""
 
 import os
+import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import known_issue, shows_bug, until
+from harness import known_issue, outcome, shows_bug, until
 from harness.loads import USUAL, hashed, slowed, stream_steadily
 from harness.staleness import PROMISE_S
 
@@ -20,7 +21,7 @@ def query(view):
     return f"SELECT count(*) AS n, max(at) AS at FROM events WHERE {hashed(6, f'(n + {view[1:]})::text')} < '8'"
 
 
-def loaded(launch, load):
+def loaded(launch, load, stopped=None):
     """A cluster whose views take about this share of its one thread. Each row has the time at which it was due."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     cluster.sql(
@@ -31,7 +32,11 @@ def loaded(launch, load):
     rows = int(load / 10 * 100_000 / cluster.value("SELECT sum(cpu_seconds) FROM seamline.views"))
     began = time.monotonic()
     stream_steadily(
-        cluster, "events", lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}), 10
+        cluster,
+        "events",
+        lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}),
+        10,
+        stopped,
     )
     time.sleep(12)
     return cluster
@@ -54,6 +59,22 @@ def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_b
     until(lambda: not trailing(cluster), "all views are back")
     for view in VIEWS[0], VIEWS[-1]:
         assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
+
+
+def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused_at_once(launch):
+    cluster = loaded(launch, 1.5, stopped := threading.Event())
+    until(lambda: trailing(cluster) and staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
+    time.sleep(20)
+    shed = trailing(cluster)
+    assert VIEWS[-1] in shed and VIEWS[0] not in shed
+    assert cluster.value("SELECT max(staleness_seconds) FROM seamline.views") > PROMISE_S
+    with cluster.connect() as connection:
+        refusal = outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}")
+    assert refusal.sqlstate == "53000"
+    print(refusal)
+    stopped.set()
+    until(lambda: not trailing(cluster), "all views are back")
+    assert cluster.sql(f"SELECT * FROM {VIEWS[-1]} EXCEPT {query(VIEWS[-1])}") == []
 
 
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.

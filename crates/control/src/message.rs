@@ -7,7 +7,7 @@ use std::time::Duration;
 use seamline_core::cluster::{Command, Lag, Outcome, Status};
 use seamline_core::{
     Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorkers, ObjectName,
-    Ownership, Pace, Partition, PeerAddress, RelationId, Result, Upload,
+    Ownership, Pace, Partition, PeerAddress, ProducerRates, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -204,6 +204,8 @@ pub enum Progress {
     Ran(Epoch, EpochReport),
     /// What the first member has learned by the end of a data epoch. All members come to about the same figures.
     Paced(Pace),
+    /// The rates of the producers whose home it is, at the end of a data epoch.
+    Rates(ProducerRates),
     /// It has admitted a producer's first batch of the generation.
     ProducerResumed,
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
@@ -286,6 +288,8 @@ pub struct Start {
     pub largest_workers: LargestWorkers,
     /// What earlier generations have learned.
     pub pace: Pace,
+    /// As the producers' earlier homes have measured them.
+    pub producer_rates: ProducerRates,
 }
 
 impl Start {

@@ -51,6 +51,10 @@ pub struct Allowance {
     pub starts_steps: bool,
     /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do, and paused ones catch up.
     pub stops_new_views: bool,
+    /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
+    pub holds_large_merges: bool,
+    /// Whether second homes that are cold stay so, as the cluster has no time to fill them. Those that are warm keep up.
+    pub holds_second_homes: bool,
     /// The views that are on trial in this epoch.
     pub trial: Trial,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
@@ -84,6 +88,8 @@ impl Default for Allowance {
         Self {
             starts_steps: true,
             stops_new_views: false,
+            holds_large_merges: false,
+            holds_second_homes: false,
             trial: Trial::default(),
             is_enforced: true,
             scanners: Vec::new(),
@@ -114,6 +120,10 @@ pub struct EpochReport {
     pub cost: f64,
     /// The part of that for rows within their tables' steady rates.
     pub steady_cost: f64,
+    /// The same for all rows that those rates bring in the time of [`EPOCH_DEADLINE`], admitted or not.
+    pub offered_cost: f64,
+    /// By those rates, the age of the oldest rows that it has left waiting in their producers.
+    pub backlog: Duration,
     /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was short and no trial.
     pub view_times: Vec<(RelationId, Duration)>,
     /// How long the last steps of the views that joined took, which no later epoch repeats.
@@ -146,6 +156,9 @@ pub struct Pace {
     /// For each table, the seconds that a row adds to an epoch, and how many views read it when that was measured.
     pub costs: BTreeMap<RelationId, (f64, usize)>,
 }
+
+/// The rows a second that each producer steadily sends, by its table and its name.
+pub type ProducerRates = BTreeMap<(RelationId, String), f64>;
 
 /// A ready view whose broadcast joins have become too large on one worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -154,6 +154,8 @@ struct Build {
     eta: Eta,
     headway: Headway,
     wait: Wait,
+    /// When its backfill started, if views had been shed by then.
+    started_in_overload: Option<Duration>,
 }
 
 impl Build {
@@ -252,7 +254,13 @@ impl Builds {
                 false => {}
             }
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
-            if let Some(error) = hopeless.or(build.wait.refusal(is_new, !is_ready)) {
+            let needs_time = was_shed || waiting_rows > 0 || !is_paused && build.rows_scanned < build.rows_total;
+            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && self.load.is_overloaded();
+            let overload =
+                build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);
+            if let Some(error) =
+                hopeless.or(overload.map(|_| waits::overloaded())).or(build.wait.refusal(is_new, !is_ready))
+            {
                 build.wait = Wait::default();
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if build.wait.has_outlasted_its_backlog() {
@@ -306,7 +314,11 @@ impl Builds {
         self.load.is_recovering = conditions.is_recovering;
         self.load.pass(conditions.elapsed);
         let shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
-        self.load.set_displaced(shed.map(|part| part.view).filter(|&view| !self.is_new(view)).collect());
+        let displaced = BTreeSet::from_iter(shed.map(|part| part.view).filter(|&view| !self.is_new(view)));
+        let parts = reports.iter().flat_map(|report| &report.builds).filter(|part| displaced.contains(&part.view));
+        let waiting_rows = parts.map(|part| part.waiting_rows).sum();
+        self.load.set_displaced(displaced);
+        self.load.note_displaced_backlog(conditions.elapsed, waiting_rows);
         let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };
         // A view that has got through its trial is in no report, and may yet be shed.
         for view in self.load.trial().views.difference(trailing) {
@@ -339,8 +351,9 @@ impl Builds {
     }
 
     /// Notes that a view's backfill starts from nothing.
-    pub(crate) fn start_over(&mut self, view: RelationId) {
-        self.builds.entry(view).and_modify(|build| build.headway = Headway::default());
+    pub(crate) fn start_over(&mut self, now: Duration, view: RelationId) {
+        let build = self.builds.entry(view).or_default();
+        (build.headway, build.started_in_overload) = (Headway::default(), self.load.has_displaced().then_some(now));
     }
 
     /// Forgets the views that `catalog` doesn't have.
@@ -357,8 +370,7 @@ impl Builds {
         }
         for (&id, build) in &mut self.builds {
             if catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none() {
-                (build.is_new, build.is_rebuild) = (false, false);
-                build.wait.restart();
+                (build.is_new, build.is_rebuild, build.wait) = (false, false, Wait::default());
             }
         }
     }

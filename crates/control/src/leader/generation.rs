@@ -148,6 +148,8 @@ pub(crate) struct LiveGeneration {
     is_full: bool,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
+    /// Whether a handover is under way. The next generation will name other second homes.
+    pub(crate) is_handing_over: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
@@ -188,6 +190,7 @@ impl LiveGeneration {
             congested: false,
             is_full: false,
             pauses_merges: false,
+            is_handing_over: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
             objects_named: 0,
@@ -541,7 +544,7 @@ impl LiveGeneration {
             if !self.recovery.has_taken_data() {
                 self.cadence.ask(Need::Commit, epoch);
             }
-            self.recovery.observe(took, data_epoch.period, reports.iter().map(|it| it.producer_count).sum());
+            self.recovery.observe(took, data_epoch.period, &reports);
         }
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
@@ -567,15 +570,19 @@ impl LiveGeneration {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
-        let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !self.is_stuck(now));
+        // A commit whose own epoch has only just ended is slow, and no outage.
+        let is_outage =
+            self.is_stuck(now) && self.committing.as_ref().is_some_and(|it| it.epoch.next() < self.next_epoch());
+        let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !is_outage);
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (is_first, keeps_reserve) =
             (self.cadence.next_epoch() == self.terms.epoch().next().next(), self.protection);
-        let is_recovering = !self.recovery.is_over(now);
+        // In a rolling restart, one handover's cost follows another's backlog.
+        let is_recovering = !self.recovery.is_over(now) || self.is_handing_over && self.recovery.is_recent(now);
         let is_disturbed = now < self.began_at + 2 * STUCK_AFTER || self.is_late(now);
-        take(&mut self.starting).into_iter().for_each(|view| builds.start_over(view));
+        take(&mut self.starting).into_iter().for_each(|view| builds.start_over(now, view));
         let conditions = Conditions {
             now,
             elapsed,
@@ -740,9 +747,12 @@ impl LiveGeneration {
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
         let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
+        let has_time = !stops_new_views && self.recovery.is_over(now.elapsed);
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
+            holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
+            holds_second_homes: self.recovery.is_busy() && (self.is_handing_over || !has_time),
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },
             is_enforced: self.protection,
             scanners: roster.scanners(),

@@ -172,6 +172,10 @@ impl Handover {
         }
     }
 
+    pub(crate) fn is_under_way(&self) -> bool {
+        !self.successors.is_empty()
+    }
+
     pub(crate) fn pauses_merges(&self) -> bool {
         matches!(self.merges, Merges::Paused { .. })
     }

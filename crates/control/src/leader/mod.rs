@@ -419,6 +419,7 @@ impl Leader {
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Paced(pace) => self.pace = pace,
+                    Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
                     Progress::Uploaded(upload, store_wait) => {
                         self.roster.nodes.entry(link).and_modify(|node| node.store_wait = store_wait);
                         out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
@@ -509,6 +510,7 @@ impl Leader {
             suspects_damage,
             largest_workers,
             pace: self.pace.clone(),
+            producer_rates: self.recovery.producer_rates(),
         };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if let Some(second_homes) = second_homes {
@@ -578,6 +580,7 @@ impl Leader {
                 }
                 self.commands.extend(waiting);
                 live.pause_merges(self.handover.pauses_merges());
+                live.is_handing_over = self.handover.is_under_way();
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}

@@ -3,12 +3,16 @@
 //!
 //! > A change that can wait does so until the cluster has had time to spare.
 //!
-//! A cluster that is overloaded never has, and a join is what it needs. So the wait has an end.
+//! A cluster that is overloaded never has, and a join is what it needs. So the wait ends once the cluster is seen to lose
+//! ground, and after [`MAX_RECOVERY`] in any case.
 //!
 //! Views are as stale as their stalest table. A producer that just missed a busy cluster's first data epoch would keep them so until
 //! the second had ended. So the first waits, briefly, for as many producers as the last one had.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use seamline_core::{EpochReport, ProducerRates, WorkerIndex};
 
 /// The longest that a generation counts as recovering.
 const MAX_RECOVERY: Duration = Duration::from_secs(15);
@@ -18,6 +22,8 @@ const SHORT_DATA_EPOCH: Duration = Duration::from_millis(250);
 const MAX_PRODUCER_WAIT: Duration = Duration::from_millis(750);
 /// The most of the time that data epochs take in a cluster that has caught up.
 const MAX_LOAD: f64 = 0.75;
+/// A cluster loses ground if so many data epochs in a row leave it further behind than ever. One may be an accident.
+const SETBACKS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -30,22 +36,53 @@ pub(crate) struct Recovery {
     producer_count: usize,
     resumed_count: usize,
     began_at: Duration,
+    /// How long the generation's first data epoch took, which had the coldest caches.
+    first_took: Duration,
+    /// The furthest behind that any of its data epochs has left it, and how many in a row have done so.
+    peak_lag: Duration,
+    setbacks: u32,
+    /// What each member has last reported.
+    rates: BTreeMap<WorkerIndex, ProducerRates>,
+    /// What the generation began with.
+    earlier_rates: ProducerRates,
 }
 
 impl Recovery {
     /// That of the next generation, which starts `now`.
     pub(crate) fn next(&self, now: Duration) -> Self {
         let time = if self.is_busy() { MAX_RECOVERY } else { Duration::ZERO };
-        Self { has_taken_data: false, until: now + time, resumed_count: 0, began_at: now, ..*self }
+        let Self { data_epoch_took, producer_count, .. } = *self;
+        // A producer that has been silent for a whole generation is forgotten.
+        let earlier_rates = if self.has_taken_data { self.reported_rates().collect() } else { self.producer_rates() };
+        Self { data_epoch_took, producer_count, earlier_rates, until: now + time, began_at: now, ..Self::default() }
     }
 
-    /// Notes a data epoch that `took` so long, and began a `period` after the last.
-    pub(crate) fn observe(&mut self, took: Duration, period: Duration, producer_count: usize) {
-        self.producer_count = producer_count;
-        if self.has_taken_data && took.max(self.data_epoch_took) <= period.mul_f64(MAX_LOAD) {
-            self.until = Duration::ZERO;
+    /// Takes all `reports` of a data epoch that `took` so long, and began a `period` after the last.
+    pub(crate) fn observe(&mut self, took: Duration, period: Duration, reports: &[EpochReport]) {
+        self.producer_count = reports.iter().map(|report| report.producer_count).sum();
+        let lag = took + reports.iter().map(|report| report.backlog).max().unwrap_or_default();
+        if self.has_taken_data {
+            self.setbacks = if lag > self.peak_lag && took > self.first_took { self.setbacks + 1 } else { 0 };
+            if took.max(self.data_epoch_took) <= period.mul_f64(MAX_LOAD) || self.setbacks >= SETBACKS {
+                self.until = Duration::ZERO;
+            }
+        } else {
+            self.first_took = took;
         }
-        (self.data_epoch_took, self.has_taken_data) = (took, true);
+        (self.data_epoch_took, self.peak_lag, self.has_taken_data) = (took, lag.max(self.peak_lag), true);
+    }
+
+    pub(crate) fn note_rates(&mut self, worker: WorkerIndex, rates: ProducerRates) {
+        self.rates.insert(worker, rates);
+    }
+
+    fn reported_rates(&self) -> impl Iterator<Item = <ProducerRates as IntoIterator>::Item> {
+        self.rates.values().cloned().flatten()
+    }
+
+    /// The rates that the next generation begins with.
+    pub(crate) fn producer_rates(&self) -> ProducerRates {
+        self.earlier_rates.clone().into_iter().chain(self.reported_rates()).collect()
     }
 
     pub(crate) fn producer_resumed(&mut self) {
@@ -65,6 +102,11 @@ impl Recovery {
 
     pub(crate) fn has_taken_data(&self) -> bool {
         self.has_taken_data
+    }
+
+    /// Whether the generation is young enough to be recovering, whether or not it is.
+    pub(crate) fn is_recent(&self, now: Duration) -> bool {
+        now < self.began_at + MAX_RECOVERY
     }
 
     pub(crate) fn is_over(&self, now: Duration) -> bool {

@@ -11,9 +11,11 @@
 //! * **Admission.** A view that has caught up enters on trial, in an epoch that doesn't commit. The next barrier does, at once. It
 //!   sheds the view again unless the trial left the reserve, so no commit has had it readable.
 //! * **Shedding.** When the steady part of an epoch takes too long, the youngest views are on trial in the next. If that was an
-//!   accident, nothing comes of it. If not, they trail, and return by admission.
+//!   accident, nothing comes of it. If not, they trail, and return by admission. An epoch that leaves steady
+//!   writers waiting is judged by what it would have taken with their rows, so backpressure hides no overload.
 //! * **Reservation.** The spare time is kept for the views that were shed, for as long as they use it to get nearer. If none does,
 //!   it is not spare time that they lack, and new views may have it.
+//! * **Refusal.** While they lose ground on a busy cluster, it is *overloaded*, and a view that starts then is refused at once.
 //!
 //! [`waits`] says for how long a view may stay out.
 
@@ -25,6 +27,8 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::{Catalog, EPOCH_DEADLINE, EpochReport, RelationId, Trial};
+
+use self::headway::Headway;
 
 /// The longest time from one data epoch to the next that leaves the promise time for a data epoch and an upload.
 pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
@@ -72,9 +76,10 @@ pub(crate) struct Load {
     /// The share of the time that data epochs' steady parts take. It rises at once, and falls by half of the way with each data
     /// epoch, so that one quick epoch lets no view in.
     steady: f64,
-    /// The steady part of the last data epoch.
+    /// The steady part of the last data epoch, and what that would have been with the rows that it left waiting.
     last_took: Duration,
-    /// The same, with the time of the views that were stopped in it, or entered.
+    last_needed: Duration,
+    /// The first, with the time of the views that were stopped in it, or entered.
     last_length: Duration,
     /// Whether that epoch left no reserve, be it for a flood.
     was_full: bool,
@@ -84,6 +89,9 @@ pub(crate) struct Load {
     displaced: BTreeSet<RelationId>,
     /// What is left of their reservation.
     reserved_for: Duration,
+    /// That of all their backlogs together, and for how long those have lately grown, less the time for which they haven't.
+    headway: Headway,
+    losing_for: Duration,
     /// For how much longer a full cluster may be clearing the backlog of an outage.
     clears_for: Duration,
     /// For how long data epochs have left a reserve, since the last outage.
@@ -91,7 +99,7 @@ pub(crate) struct Load {
     /// Whether epochs are long for a new generation's backlog and cold caches. Views that were shed for those would only be later.
     pub(crate) is_recovering: bool,
     entrants: BTreeMap<RelationId, Entrant>,
-    /// The youngest views, if the last data epoch took too long.
+    /// The youngest views, if the last data epoch was long and left no reserve.
     suspects: Vec<RelationId>,
 }
 
@@ -108,7 +116,7 @@ impl Load {
 
     /// Whether the cluster is full only as views are returning after an overload, which ends by itself.
     pub(crate) fn are_views_returning(&self) -> bool {
-        self.is_reserved() && !self.was_full
+        self.is_reserved() && !self.was_full && self.losing_for < RESERVATION
     }
 
     /// Whether the cluster is full with the backlog of an outage.
@@ -126,6 +134,29 @@ impl Load {
         if replace(&mut self.displaced, displaced) != self.displaced {
             self.reserved_for = RESERVATION;
         }
+    }
+
+    /// Notes how many changes wait for those views in all, the `elapsed` time after the last epoch.
+    pub(crate) fn note_displaced_backlog(&mut self, elapsed: Duration, rows: u64) {
+        if self.displaced.is_empty() {
+            self.headway = Headway::default();
+        }
+        self.headway.note_backlog(elapsed, rows);
+        let is_losing = rows > 0 && !self.headway.is_gaining() && !self.headway.holds_its_ground();
+        self.losing_for = match is_losing && !self.is_recovering && self.clears_for.is_zero() {
+            true => (self.losing_for + elapsed).min(RESERVATION),
+            false => self.losing_for.saturating_sub(elapsed),
+        };
+    }
+
+    /// Whether the ready views alone have proved to be more than the cluster carries.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.losing_for >= RESERVATION && self.steady > SAFE_LOAD.midpoint(MAX_LOAD)
+    }
+
+    /// Whether any view trails for having been shed.
+    pub(crate) fn has_displaced(&self) -> bool {
+        !self.displaced.is_empty()
     }
 
     /// Notes that a view has gained on its backlog.
@@ -172,9 +203,10 @@ impl Load {
     pub(crate) fn trial(&self) -> Trial {
         let deadline = match self.suspects.is_empty() {
             true => MAX_PERIOD.mul_f64(MAX_RETURN_LOAD),
-            false => (2 * EPOCH_DEADLINE)
+            // Stopping the views takes time too.
+            false => (MAX_PERIOD + EPOCH_DEADLINE)
                 .saturating_sub(self.last_length)
-                .clamp(MAX_PERIOD.mul_f64(MAX_LOAD), EPOCH_DEADLINE),
+                .clamp(MAX_PERIOD.mul_f64(MAX_LOAD), 2 * EPOCH_DEADLINE - MAX_PERIOD),
         };
         Trial { views: self.entrants.keys().chain(&self.suspects).copied().collect(), deadline }
     }
@@ -189,7 +221,9 @@ impl Load {
     ) -> Vec<RelationId> {
         let has_changes = reports.iter().any(|report| report.row_count > 0);
         self.busy_for = if has_changes { MAX_PERIOD } else { self.busy_for.saturating_sub(period) };
-        self.was_full = share(took, slot) > MAX_LOAD || reports.iter().any(EpochReport::is_congested);
+        let (lacks_reserve, is_congested) =
+            (share(took, slot) > MAX_LOAD, reports.iter().any(EpochReport::is_congested));
+        self.was_full = lacks_reserve || is_congested;
 
         let (entrants, mut times) = (take(&mut self.entrants), BTreeMap::<_, Duration>::new());
         for &(view, time) in reports.iter().flat_map(|report| &report.view_times) {
@@ -202,27 +236,45 @@ impl Load {
         let steady_part = |time: Duration| time.mul_f64(if steady > 0.0 { steady / all } else { 0.0 });
         self.last_length = steady_part(took);
         let took = steady_part(took.saturating_sub(joining_time + outside.values().sum::<Duration>()));
-        times.values_mut().for_each(|time| *time = steady_part(*time));
+
+        let backlog = reports.iter().map(|report| report.backlog).max().filter(|_| lacks_reserve && !is_congested);
+        let (backlog, offered) = (backlog.unwrap_or_default(), reports.iter().map(|it| it.offered_cost).sum::<f64>());
+        let stretch = if backlog.is_zero() || steady == 0.0 { 1.0 } else { (offered / steady).max(1.0) };
+        let needed = took.mul_f64(stretch);
+        times.values_mut().for_each(|time| *time = steady_part(*time).mul_f64(stretch));
 
         // The older views first get the room to take in what their producers have had to hold back. A flood has no such claim.
         let is_draining = 2.0 * steady > all && reports.iter().any(|report| !report.held_back.is_zero());
         let load = share(took, slot).clamp(f64::from(is_draining), 1.0);
         self.steady = load.max(load.midpoint(self.steady));
 
-        let before = replace(&mut self.last_took, took);
-        let before = if self.is_reserved() { took } else { before };
-        let is_too_long = self.last_length > MAX_PERIOD && !self.is_recovering;
-        let excess = if is_too_long { choose(took, MAX_LOAD, &times, catalog) } else { Vec::new() };
-        let wider = if excess.is_empty() { Vec::new() } else { choose(took, SAFE_LOAD, &times, catalog) };
-        self.suspects = if wider.is_empty() { excess.clone() } else { wider };
-        let misses_again = before.min(took) > MAX_PERIOD && before + took > 2 * EPOCH_DEADLINE;
-        let mut shed = if misses_again { excess } else { Vec::new() };
+        let before = (replace(&mut self.last_took, took), replace(&mut self.last_needed, needed));
+        let (took_before, needed_before) = if self.is_reserved() { (took, needed) } else { before };
+        // Epochs that only just meet the deadline would take for ever to clear a backlog.
+        let is_late =
+            took_before + took + backlog > 2 * EPOCH_DEADLINE || is_draining && took_before.min(took) > MAX_PERIOD;
+        let must_shed = is_late && needed_before.min(needed) > MAX_PERIOD && !self.is_recovering;
+        let excess = |length| choose(needed, length, &times, catalog);
+        let mut shed = if must_shed { excess(MAX_PERIOD.mul_f64(MAX_LOAD)) } else { None }.unwrap_or_default();
+        // The next epoch may take twice as long, if a slowdown has begun late in this one.
+        let is_at_risk =
+            self.last_length > EPOCH_DEADLINE / 2 && (share(took, period) > MAX_LOAD || self.last_length > MAX_PERIOD);
+        let lengths = [needed.min(MAX_PERIOD).mul_f64(SAFE_LOAD), MAX_PERIOD.mul_f64(MAX_LOAD)];
+        self.suspects =
+            lengths.into_iter().filter(|_| is_at_risk && !self.is_recovering).find_map(excess).unwrap_or_default();
 
         let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
+        let mut least_left_out = f64::INFINITY;
         for view in ranked.into_iter().filter(|view| !trailing.contains(view)) {
             let Some(&Entrant { is_new, is_retry }) = entrants.get(&view) else { continue };
             let cost = share(outside.get(&view).copied().unwrap_or_default(), if is_retry { slot } else { period });
-            if cost <= self.room(is_new) { self.steady += cost } else { shed.push(view) }
+            // Only a view that is clearly cheaper returns ahead of an older one, as costs vary from trial to trial.
+            if cost <= self.room(is_new) && (is_new || 2.0 * cost < least_left_out) {
+                self.steady += cost;
+            } else {
+                least_left_out = if is_new { least_left_out } else { least_left_out.min(cost) };
+                shed.push(view);
+            }
         }
         shed
     }
@@ -243,20 +295,25 @@ fn share(time: Duration, period: Duration) -> f64 {
     time.div_duration_f64(period.clamp(Duration::from_millis(1), MAX_PERIOD))
 }
 
-/// The views without whose `times` an epoch that `took` so long would have had this `load`. If the tables' own writes are too
-/// much for that, there are none.
-fn choose(mut took: Duration, load: f64, times: &BTreeMap<RelationId, Duration>, catalog: &Catalog) -> Vec<RelationId> {
+/// The views without whose `times` an epoch that `took` so long would have had this `length`, unless the tables' own writes are
+/// too much for that.
+fn choose(
+    mut took: Duration,
+    length: Duration,
+    times: &BTreeMap<RelationId, Duration>,
+    catalog: &Catalog,
+) -> Option<Vec<RelationId>> {
     let negligible = times.values().sum::<Duration>() / (NEGLIGIBLE_PART * times.len().max(1) as u32);
     let mut shed = Vec::new();
     for view in by_rank(catalog).into_iter().rev() {
         let Some(&time) = times.get(&view).filter(|&&time| time > negligible) else { continue };
         shed.push(view);
         took = took.saturating_sub(time);
-        if took <= MAX_PERIOD.mul_f64(load) {
-            return shed;
+        if took <= length {
+            return Some(shed);
         }
     }
-    Vec::new()
+    None
 }
 
 /// All views and indexes, oldest first, but each after those that it reads.

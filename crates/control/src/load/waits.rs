@@ -15,6 +15,8 @@ use seamline_core::{BuildProgress, Error, SqlState};
 
 /// How long a new view may go without progress, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
+/// How long a view that starts on an overloaded cluster has to show that it needs next to no room.
+pub(crate) const OVERLOAD_GRACE: Duration = Duration::from_secs(5);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.
 pub(crate) const COMPETES_FOR: Duration = Duration::from_secs(10);
 /// How long a view that has been readable may wait for an overload to pass, before its backlog is dropped with its state.
@@ -140,6 +142,14 @@ impl Wait {
     pub fn attempt(&mut self, now: Duration, is_new: bool) {
         self.next_attempt = now + if is_new { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
     }
+}
+
+/// The refusal of a view that has started on an overloaded cluster.
+pub(crate) fn overloaded() -> Error {
+    SqlState::REFUSED.error(
+        "the cluster is overloaded, and older views already trail for lack of room. Add workers, drop views, or try again at \
+         a lower load",
+    )
 }
 
 /// Why a view's work in the background can't go on, however long it is given.

@@ -188,6 +188,11 @@ fn a_view_that_a_full_cluster_stops_for_good_is_refused_within_a_minute() {
 }
 
 #[test]
+fn a_view_gets_its_verdict_although_each_epoch_is_as_long_as_a_stuck_commit() {
+    assert_eq!(committed_state(backfilling(true).live(90, false, |_| 4500)), "failed");
+}
+
+#[test]
 fn a_full_cluster_neither_refuses_a_paused_view_nor_keeps_out_one_that_has_trailed() {
     let mut story = backfilling(true);
     story.command(Command::SetRateLimit("v".into(), Some(0))).live(100, true, |_| 300).resume();

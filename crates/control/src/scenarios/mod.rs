@@ -68,6 +68,7 @@ struct Story {
     /// Those of the last barrier.
     starts_steps: bool,
     stops_new_views: bool,
+    holds_second_homes: bool,
     scanners: usize,
     /// The epochs that were data epochs.
     data_epochs: Vec<u64>,
@@ -111,6 +112,7 @@ impl Story {
             warming: 0,
             starts_steps: true,
             stops_new_views: false,
+            holds_second_homes: false,
             scanners: 0,
             data_epochs: Vec::new(),
             reassured_at: Duration::ZERO,

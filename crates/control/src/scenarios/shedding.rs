@@ -73,6 +73,36 @@ fn a_new_generations_long_epochs_shed_views_only_if_they_last() {
 }
 
 #[test]
+fn a_new_generation_that_loses_ground_sheds_views_without_waiting() {
+    let mut story = ten();
+    story.lose("b").resume().connect("b").wait(800);
+    run(&mut story, 1, 1);
+    story.symptoms(|barrier, it| {
+        (it.row_count, it.cost, it.steady_cost, it.backlog) = (1, 1.0, 1.0, Duration::from_millis(barrier.epoch.0))
+    });
+    assert_eq!(run(&mut story, 10, 2), "v5 v6 v7 v8 v9");
+}
+
+#[test]
+fn short_epochs_that_leave_half_of_a_steady_load_waiting_shed_views() {
+    let mut story = ten();
+    story.symptoms(|_, it| {
+        (it.row_count, it.cost, it.steady_cost, it.offered_cost, it.backlog) =
+            (1, 1.0, 1.0, 2.0, Duration::from_secs(2))
+    });
+    story.live(10, true, |it| WRITES + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>());
+    assert_eq!(story.trailing.len(), 5);
+}
+
+#[test]
+fn cold_second_homes_are_filled_only_once_a_busy_cluster_has_time() {
+    let mut story = ten();
+    story.lose("b").resume();
+    assert!(story.live(20, true, |_| 1400).holds_second_homes);
+    assert!(!story.live(5, false, |_| 700).holds_second_homes);
+}
+
+#[test]
 fn a_flood_sheds_nothing() {
     let mut story = ten();
     story.symptoms(|_, report| (report.cost, report.steady_cost) = (1.0, 0.5));

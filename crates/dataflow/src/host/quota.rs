@@ -49,6 +49,8 @@ pub struct Quota {
     pub rows: u64,
     /// The part of a whole data epoch that each of those is expected to take.
     pub share_per_row: f64,
+    /// How many ready views read the table.
+    pub readers: usize,
     /// Whether the table's readers trail from a bulk change. A write of more `rows` must then wait for them.
     pub is_backpressured: bool,
 }
@@ -170,13 +172,13 @@ impl Quotas {
     }
 
     pub fn by_table(&self) -> BTreeMap<RelationId, Quota> {
-        let quota = |&table| {
+        let quota = |(&table, &readers)| {
             let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.backpressured.get(&table));
             let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / BACKPRESSURED_DIVISOR);
             let share_per_row = self.seconds(table, 1) / DATA_EPOCH_TIME.as_secs_f64();
-            (table, Quota { rows: rows.max(1), share_per_row, is_backpressured: too_many.is_some() })
+            (table, Quota { rows: rows.max(1), share_per_row, readers, is_backpressured: too_many.is_some() })
         };
-        self.readers.keys().map(quota).collect()
+        self.readers.iter().map(quota).collect()
     }
 
     /// What this many rows are expected to add to an epoch.

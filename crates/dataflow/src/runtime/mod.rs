@@ -178,6 +178,7 @@ impl Dataflow {
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
+        self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
@@ -195,7 +196,7 @@ impl Dataflow {
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
-        let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 2 || !barrier.allowance.trial.views.is_empty();
+        let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 4 || !barrier.allowance.trial.views.is_empty();
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);

@@ -197,8 +197,8 @@ impl Scheduler {
     ///
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     ///
-    /// While any new or shed view is losing ground, those follow, oldest first too. By equal turns among more of them than
-    /// fit, none would ever catch up.
+    /// The views that were shed follow, oldest first too, which is the order in which they are to return. So do the new ones, while
+    /// any of either kind is losing ground. By equal turns among more of them than fit, none would ever catch up.
     fn urgent(
         &self,
         views: &Views,
@@ -206,18 +206,24 @@ impl Scheduler {
         state: &State,
     ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| self.is_urgent(build));
-        let needs_room = move |id: &RelationId| matches!(views[id].overrun(), None | Some(Overrun::Overload));
+        let is_shed = move |id: &RelationId| views[id].overrun() == Some(Overrun::Overload);
+        let needs_room = move |id: &RelationId| is_shed(id) || views[id].overrun().is_none();
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
-        let ranks = || self.running.iter().filter_map(|running| running.rank);
         // Steps of a lower rank keep none out, as the executor has them wait.
-        let has_slot = move |&(rank, _): &(usize, _)| {
-            ranks().filter(|&other| other <= rank).count() < self.max_urgent_steps()
-                && ranks().count() < 2 * self.max_own_steps()
+        let has_slot = move |&(rank, id): &(usize, _)| {
+            let ranked = || self.running.iter().filter(|it| it.rank.is_some() && (is_shed(&id) || !is_shed(&it.view)));
+            let (max_ahead, max_in_all) = match is_shed(&id) {
+                true => (self.max_returning_steps() * 3 / 4, self.max_returning_steps()),
+                false => (self.max_urgent_steps(), 2 * self.max_own_steps()),
+            };
+            ranked().filter(|other| other.rank <= Some(rank)).count() < max_ahead && ranked().count() < max_in_all
         };
         let unfinished = unfinished.iter().copied();
-        let urgent =
-            unfinished.clone().filter(is_urgent).chain(unfinished.filter(move |id| is_scarce && needs_room(id)));
-        urgent.enumerate().take_while(has_slot)
+        let urgent = unfinished
+            .clone()
+            .filter(is_urgent)
+            .chain(unfinished.filter(move |id| is_shed(id) || is_scarce && needs_room(id)));
+        urgent.enumerate().filter(has_slot)
     }
 
     /// Whether a view is behind for the cost of its changes. One that only has long scans under way is better served by turns, in
@@ -231,8 +237,15 @@ impl Scheduler {
         self.max_own_steps() * 3 / 4
     }
 
+    /// The steps of views that were shed are short, and none is started during an epoch. On a busy worker, an epoch's waits for
+    /// its peers are most of the idle time. So as many are queued as memory allows, or those views would never gain.
+    fn max_returning_steps(&self) -> usize {
+        self.steps_that_fit().min(MAX_CONCURRENT_STEPS).max(self.max_own_steps())
+    }
+
     fn is_urgent(&self, build: &Build) -> bool {
-        build.overrun.is_some() && build.step_time < URGENT_TIME * self.host.threads as u32
+        build.overrun.is_some_and(|it| it != Overrun::Overload)
+            && build.step_time < URGENT_TIME * self.host.threads as u32
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -55,6 +56,8 @@ pub(super) struct WorkerAssignment {
     pub(super) defined: watch::Sender<Epoch>,
     /// For each table, the last barrier that has altered its columns.
     pub(super) columns_altered: Mutex<BTreeMap<RelationId, Epoch>>,
+    /// The last barrier's [`seamline_core::Allowance::holds_second_homes`].
+    pub(super) holds_second_homes: AtomicBool,
     pub(super) ended: CancellationToken,
 }
 
@@ -65,10 +68,11 @@ impl WorkerAssignment {
         let (barriers, to_run) = mpsc::unbounded_channel();
         let (arrivals, arriving) = Arrivals::for_all_lanes(me);
         let assignment = Arc::new(Self {
-            inbox: Inbox::new(terms.epoch(), &worker.host, worker.inflow.clone(), leader.clone()),
+            inbox: Inbox::new(&terms, &worker.host, worker.inflow.clone(), leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
             columns_altered: Mutex::default(),
+            holds_second_homes: AtomicBool::new(false),
             terms,
             me,
             leader,
@@ -195,6 +199,7 @@ impl WorkerAssignment {
                 }
             };
             last = barrier.epoch;
+            self.holds_second_homes.store(barrier.allowance.holds_second_homes, Relaxed);
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
@@ -225,7 +230,8 @@ impl WorkerAssignment {
             self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
             sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
             if barrier.data_epoch {
-                tracing::debug!(busy = ?sealed.report.busy_time, cache = ?host.store.stats(), "took in data");
+                tracing::debug!(busy = ?sealed.report.busy_time, backlog = ?sealed.report.backlog, cache = ?host.store.stats(), "took in data");
+                self.leader.report(Progress::Rates(self.inbox.producer_rates()));
             }
             sealed.report.is_retrying = host.store.bucket().has_failed_within(began.elapsed() + RETRYING);
             sealed.report.producer_count = if barrier.data_epoch { self.producers.take_active_count() } else { 0 };

@@ -15,14 +15,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::RelationId;
+use seamline_core::{EPOCH_DEADLINE, EpochReport, RelationId};
 use seamline_dataflow::Quota;
 use tokio::sync::{Mutex as Fifo, OwnedMutexGuard, watch};
 
+use super::inflow::Rate;
+
 /// The part of a data epoch that is shared out equally among the tables in it, for use even when it is full.
 const RESERVED_SHARE: f64 = 0.25;
+/// A table that claims over this many times the rate that its views take is flooded. Few of them could be kept fresh.
+const MAX_OVERLOAD: usize = 3;
 
 #[derive(Default)]
 pub(super) struct CreditGate {
@@ -34,8 +39,7 @@ pub(super) struct CreditGate {
 #[derive(Default)]
 struct State {
     quotas: BTreeMap<RelationId, Quota>,
-    /// The rows that each table steadily brings in the time of [`seamline_core::EPOCH_DEADLINE`].
-    steady_rows: BTreeMap<RelationId, u64>,
+    rates: BTreeMap<RelationId, Rate>,
     /// The rows of all [`Ticket`]s, and whether one is oversize.
     rows: BTreeMap<RelationId, u64>,
     has_oversize: bool,
@@ -53,8 +57,9 @@ impl State {
         self.quotas.get(&table).is_some_and(|quota| quota.is_backpressured)
     }
 
+    /// The rows that a table steadily brings in the time of [`EPOCH_DEADLINE`].
     fn steady(&self, table: RelationId) -> u64 {
-        self.steady_rows.get(&table).copied().unwrap_or(0)
+        self.rates.get(&table).map_or(0, |rate| (rate.steady * EPOCH_DEADLINE.as_secs_f64()).round() as u64)
     }
 
     /// The credits are the steady rows and the quota together, as far as they come to one and a half quotas.
@@ -77,17 +82,35 @@ impl State {
 }
 
 impl CreditGate {
-    pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>, steady_rows: BTreeMap<RelationId, u64>) {
-        self.state.send_modify(|state| (state.quotas, state.steady_rows) = (quotas, steady_rows));
+    pub(super) fn set(&self, quotas: BTreeMap<RelationId, Quota>, rates: BTreeMap<RelationId, Rate>) {
+        self.state.send_modify(|state| (state.quotas, state.rates) = (quotas, rates));
     }
 
-    /// The seconds that an epoch's `rows` are reckoned to take, and the part of that for rows within the steady rates.
-    pub(super) fn costs(&self, rows: &BTreeMap<RelationId, u64>) -> (f64, f64) {
+    /// Adds the costs and the backlog to the `report` of an epoch, which has taken these `rows` of a `period`, at these `rates`.
+    pub(super) fn reckon(
+        &self,
+        rows: &BTreeMap<RelationId, u64>,
+        period: Duration,
+        rates: &BTreeMap<RelationId, Rate>,
+        report: &mut EpochReport,
+    ) {
         let state = self.state.borrow();
-        rows.iter().fold((0.0, 0.0), |(all, steady), (&table, &rows)| {
-            let per_row = state.quotas.get(&table).map_or(0.0, |quota| quota.share_per_row);
-            (all + per_row * rows as f64, steady + per_row * rows.min(state.steady(table)) as f64)
-        })
+        for (table, &rows) in rows {
+            let Some(quota) = state.quotas.get(table) else { continue };
+            let (Rate { steady, claimed, behind }, rows) = (rates.get(table).copied().unwrap_or_default(), rows as f64);
+            let taken_rate = rows / period.as_secs_f64().max(f64::EPSILON);
+            // Shedding is for the sake of the views that stay.
+            let max_claim = taken_rate * quota.readers.saturating_sub(1).min(MAX_OVERLOAD) as f64;
+            let rate = if claimed <= max_claim { claimed.max(steady) } else { steady };
+            let in_deadline = |rate: f64| rate * EPOCH_DEADLINE.as_secs_f64();
+            report.cost += quota.share_per_row * rows;
+            report.steady_cost += quota.share_per_row * rows.min(in_deadline(rate));
+            report.offered_cost += quota.share_per_row * in_deadline(rate.min(taken_rate * MAX_OVERLOAD as f64));
+            if let Some((time, admitted)) = behind.filter(|_| rate > 0.0) {
+                let backlog = (time.as_secs_f64() - admitted as f64 / rate).max(0.0);
+                report.backlog = report.backlog.max(Duration::from_secs_f64(backlog));
+            }
+        }
     }
 
     /// Waits until the next epoch can take these `rows`. While it waits for an early data epoch, it holds what
@@ -159,7 +182,9 @@ mod tests {
     /// Of a hundred rows each.
     fn quotas(is_backpressured: bool) -> BTreeMap<RelationId, Quota> {
         [(FLOODED, is_backpressured), (OTHER, false)]
-            .map(|(table, is_backpressured)| (table, Quota { rows: 100, share_per_row: 0.01, is_backpressured }))
+            .map(|(table, is_backpressured)| {
+                (table, Quota { rows: 100, share_per_row: 0.01, readers: 10, is_backpressured })
+            })
             .into()
     }
 
@@ -189,7 +214,11 @@ mod tests {
     async fn a_steady_load_passes_however_small_its_quota_and_a_backlog_makes_its_epochs_larger() {
         for (steady, credits) in [(0, 100), (20, 120), (120, 150), (1000, 1000)] {
             let credit_gate = CreditGate::default();
-            credit_gate.set(quotas(false), [(FLOODED, steady)].into());
+            credit_gate.set(
+                quotas(false),
+                [(FLOODED, Rate { steady: f64::from(steady) / EPOCH_DEADLINE.as_secs_f64(), ..Rate::default() })]
+                    .into(),
+            );
             let pass = || tokio::task::unconstrained(credit_gate.pass([(FLOODED, 10)].into(), || ()));
             let admitted = std::iter::from_fn(|| pass().now_or_never());
             assert_eq!(10 * Vec::from_iter(admitted).len(), credits);

@@ -19,17 +19,17 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
-use seamline_control::message::{Need, Progress};
+use seamline_control::message::{Need, Progress, Start};
 use seamline_core::binding::Binding;
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
-use seamline_core::{Barrier, Catalog, EPOCH_DEADLINE, Epoch, EpochReport, RelationId, Result, SqlState, batches};
+use seamline_core::{Barrier, Catalog, Epoch, EpochReport, ProducerRates, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Host, Quota, offsets};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::credit_gate::{CreditGate, Ticket};
-use super::inflow::Inflow;
+use super::inflow::{Inflow, Rate};
 use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
@@ -48,7 +48,7 @@ type Writer = (oneshot::Sender<Receipt>, usize);
 
 /// A share of the next epoch.
 pub(super) struct CapacityPermit {
-    _bytes: OwnedSemaphorePermit,
+    bytes: OwnedSemaphorePermit,
     rows: Ticket,
 }
 
@@ -85,8 +85,9 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
-    /// The rows of the last epoch that was taken.
+    /// The rows of the last epoch that was taken, and their tables' rates then.
     taken_rows: BTreeMap<RelationId, u64>,
+    taken_rates: BTreeMap<RelationId, Rate>,
     /// See [`EpochReport::held_back`].
     held_back: Duration,
     /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
@@ -134,10 +135,10 @@ impl Admitted {
 }
 
 impl Inbox {
-    pub(super) fn new(start: Epoch, host: &Host, inflow: Inflow, leader: Reporter) -> Self {
-        inflow.resume();
+    pub(super) fn new(terms: &Start, host: &Host, inflow: Inflow, leader: Reporter) -> Self {
         let max_bytes = (MAX_BYTES_PER_THREAD * host.threads.max(2) as u64).min(u32::MAX.into());
         let capacity = (host.memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, max_bytes) as usize;
+        inflow.resume(terms.producer_rates.clone(), capacity);
         Self {
             row_sizes: RowSizes::default(),
             leader,
@@ -148,7 +149,7 @@ impl Inbox {
             calls: AtomicUsize::new(0),
             closed: CancellationToken::new(),
             congested: watch::Sender::new(true),
-            state: Mutex::new(Some(State { taken: start, ..State::default() })),
+            state: Mutex::new(Some(State { taken: terms.epoch(), ..State::default() })),
         }
     }
 
@@ -162,14 +163,18 @@ impl Inbox {
             .iter()
             .filter(|(_, quota)| quota.is_backpressured)
             .for_each(|(&table, _)| self.inflow.forget_rate(table));
-        self.credit_gate.set(quotas, self.inflow.steady_rows(EPOCH_DEADLINE));
+        self.credit_gate.set(quotas, self.inflow.rates());
+    }
+
+    pub(super) fn producer_rates(&self) -> ProducerRates {
+        self.inflow.producer_rates()
     }
 
     /// Adds what it knows to the `report` of the epoch that was taken last.
     pub(super) fn complete(&self, report: &mut EpochReport) {
         if let Some(state) = &*self.state.lock() {
             report.held_back = state.held_back;
-            (report.cost, report.steady_cost) = self.credit_gate.costs(&state.taken_rows);
+            self.credit_gate.reckon(&state.taken_rows, self.inflow.period(), &state.taken_rates, report);
         }
     }
 
@@ -188,10 +193,10 @@ impl Inbox {
         let bytes = bytes.min(self.capacity) as u32;
         let mut capacity = pin!(self.free_capacity.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
         if let Poll::Ready(capacity) = poll!(&mut capacity) {
-            return Ok(CapacityPermit { _bytes: capacity?, rows });
+            return Ok(CapacityPermit { bytes: capacity?, rows });
         }
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
-        Ok(CapacityPermit { _bytes: capacity.await?, rows })
+        Ok(CapacityPermit { bytes: capacity.await?, rows })
     }
 
     fn call_data_epoch(&self) -> Call<'_> {
@@ -253,7 +258,8 @@ impl Inbox {
         Batch { writes, offsets }: Batch,
         binding: Binding,
     ) -> Pending {
-        self.inflow.admit(&capacity.rows.rows);
+        let producer = offsets.first().map_or("", |(_, producer, _)| producer);
+        self.inflow.admit(producer, &capacity.rows.rows, capacity.bytes.num_permits());
         let table = offsets.first().map(|&(table, ..)| table);
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
         self.admit(&mut self.state.lock(), capacity, writes, |next, _| {
@@ -306,7 +312,7 @@ impl Inbox {
         let paused = if has_room && !is_last_chance { paused } else { &[] };
         let Admitted { mut writes, writers, offsets, permits, .. } =
             if is_due { state.next.take_except(paused) } else { Admitted::default() };
-        state.taken_rows.clear();
+        (state.taken_rows, state.taken_rates) = (BTreeMap::new(), self.inflow.rates());
         for &(table, rows) in permits.iter().flat_map(|capacity| &capacity.rows.rows) {
             *state.taken_rows.entry(table).or_default() += rows;
         }

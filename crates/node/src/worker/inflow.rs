@@ -1,8 +1,13 @@
-//! What arrives for each table at this worker: its steady rate, and for how long its writers have been held back.
+//! What arrives for each table at this worker: at what rate, and how far its writers have been held back.
 //!
 //! Time is cut into *windows*, which end at data epochs. A table is *behind* in a window if its writes wait for more than a
-//! tenth of it. What was admitted then says nothing of what was offered, so only other windows count toward its steady rate.
+//! tenth of it. What was admitted then says nothing of what was offered, so only other windows count toward its *steady rate*.
 //! A flood therefore never raises that rate, and a cluster that falls behind never lowers it.
+//!
+//! A load that has never fitted has no steady rate. But until it is first held back, it arrives at its own pace. That is its
+//! *claimed rate*: it tells the leader what shedding views would have to make room for, and earns no longer epochs.
+//!
+//! A new generation begins behind, and so could measure neither. Its workers inherit each producer's steady rate instead.
 //!
 //! Only streams count toward a rate. A statement's client waits for its commit, and so slows down with the cluster.
 
@@ -12,39 +17,73 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{EPOCH_DEADLINE, RelationId};
+use seamline_core::{EPOCH_DEADLINE, ProducerRates, RelationId};
 use tokio::time::Instant;
 
 /// The shortest window: one period of a busy cluster's data epochs, or two of one at ease.
 const MIN_WINDOW: Duration = Duration::from_millis(1500);
-/// The share of a window for which a table that keeps up may wait, as it does from calling for a data epoch until that comes.
+/// The share of the time for which a table that keeps up may wait, as it does from calling for a data epoch until that comes.
 const MAX_WAITING_SHARE: f64 = 0.1;
-/// After so many windows in a row that are longer than the deadline, shedding views has not helped. The tables that are behind then
-/// lose their steady rates, so that they are held to their quotas and the others stay fresh.
-const MAX_LONG_WINDOWS: u32 = 8;
+/// After so many data epochs in a row that are longer than the deadline, shedding views has not helped. The steady rates of the tables
+/// that are behind then become mere claims, so that those are held to their quotas and the others stay fresh.
+const MAX_LONG_EPOCHS: u32 = 8;
+/// The factor by which a claimed rate may be off, as it rests on a few batches.
+const CLAIM_ERROR: f64 = 1.25;
 
-/// One worker's figures. They outlive generations, and clones share them.
+/// One worker's figures. Its tables' waits outlive generations, and clones share them.
 #[derive(Clone, Default)]
 pub(super) struct Inflow(Arc<Mutex<State>>);
 
+/// What a table's streams bring, in rows a second.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rate {
+    pub(super) steady: f64,
+    /// Zero, unless it is clearly above the steady rate.
+    pub(super) claimed: f64,
+    /// While the table is behind: for how long it has been, and the rows that have been admitted since.
+    pub(super) behind: Option<(Duration, u64)>,
+}
+
 #[derive(Default)]
 struct State {
-    window_began: Option<Instant>,
-    long_windows: u32,
+    /// When the present window began, and when the last data epoch did.
+    began: Option<(Instant, Instant)>,
+    /// The time from the data epoch before that one.
+    period: Duration,
+    long_epochs: u32,
     tables: BTreeMap<RelationId, Table>,
+    /// The steady rates of the producers that have yet to send to this worker.
+    inherited: ProducerRates,
+    /// The most bytes a second that data epochs could take in, if they came a deadline apart. Anything faster is a flood.
+    max_byte_rate: f64,
 }
 
 #[derive(Default)]
 struct Table {
     /// How many writes are waiting, and up to when that is counted in `waited`.
     waiting: Option<(usize, Instant)>,
-    /// The rows admitted in this window, and the time in it for which any write has waited.
-    rows: u64,
+    /// The time in this window for which any write has waited, and the part of that since the last data epoch.
     waited: Duration,
+    waited_lately: Duration,
     /// The waits of the windows before, for as far back as it was behind in each.
     waited_before: Duration,
+    /// For each producer, the rows admitted in this window, and its rows a second in the last in which the table kept up.
+    producers: BTreeMap<String, (u64, f64)>,
     /// The rows a second in the last two windows in which it kept up. The lower is its steady rate, so one burst doesn't count.
     rates: [f64; 2],
+    /// The batches that have been admitted since the last data epoch.
+    batches: Vec<Admission>,
+    /// Its claimed rate, and for how many more windows in which it keeps up that is needed.
+    claim: Option<(f64, usize)>,
+    /// While data epochs leave its writes waiting: since when, and the rows admitted since.
+    behind: Option<(Instant, u64)>,
+}
+
+struct Admission {
+    /// By a clock that stands still while the table's writes wait.
+    at: Instant,
+    rows: u64,
+    bytes: usize,
 }
 
 /// A write's wait to be admitted, which ends when this is dropped.
@@ -55,20 +94,77 @@ impl Table {
     fn count_wait(&mut self, now: Instant, more: isize) {
         let (writes, since) = self.waiting.unwrap_or((0, now));
         self.waited += now - since;
+        self.waited_lately += now - since;
         self.waiting = Some((writes.saturating_add_signed(more), now)).filter(|(writes, _)| *writes > 0);
     }
 
+    fn steady_rate(&self) -> f64 {
+        self.rates[0].min(self.rates[1])
+    }
+
+    /// The rows and the bytes a second of the later half of its `batches`. The earlier half may be from before the rate rose, or
+    /// have waited for the last data epoch.
+    fn latest_pace(&self) -> Option<(f64, f64)> {
+        let (all_rows, end) = (self.batches.iter().map(|it| it.rows).sum::<u64>(), self.batches.last()?.at);
+        let (mut rows, mut bytes) = (0, 0);
+        for batch in self.batches.iter().rev() {
+            if 2 * rows >= all_rows {
+                let seconds = (end - batch.at).as_secs_f64();
+                return Some((rows as f64 / seconds, bytes as f64 / seconds));
+            }
+            (rows, bytes) = (rows + batch.rows, bytes + batch.bytes);
+        }
+        None
+    }
+
+    /// Notes a data epoch that begins `now`, a `period` after the last.
+    fn end_period(&mut self, now: Instant, period: Duration, max_byte_rate: f64) {
+        let waited = take(&mut self.waited_lately);
+        if waited <= period.mul_f64(MAX_WAITING_SHARE) {
+            self.behind = None;
+        } else if let Some((since, rows)) = self.behind {
+            // At the rate that it has claimed, it would have caught up by now.
+            self.claim.take_if(|(rate, _)| rows as f64 > CLAIM_ERROR * *rate * (now - since).as_secs_f64());
+        } else {
+            let pace = self.latest_pace().filter(|&(_, bytes)| bytes <= max_byte_rate);
+            (self.claim, self.behind) = (pace.map(|(rows, _)| (rows, self.rates.len())), Some((now - waited, 0)));
+        }
+        self.batches.clear();
+    }
+
     fn end_window(&mut self, length: Duration) {
-        let (rows, waited) = (take(&mut self.rows), take(&mut self.waited));
+        let waited = take(&mut self.waited);
         if waited > length.mul_f64(MAX_WAITING_SHARE) {
             self.waited_before += waited;
         } else {
-            (self.waited_before, self.rates) = (Duration::ZERO, [self.rates[1], rows as f64 / length.as_secs_f64()]);
+            self.producers.values_mut().for_each(|(rows, rate)| *rate = *rows as f64 / length.as_secs_f64());
+            self.rates = [self.rates[1], self.producers.values().map(|(_, rate)| rate).sum()];
+            self.claim = self.claim.map(|(rate, windows)| (rate, windows - 1)).filter(|(_, windows)| *windows > 0);
+            self.waited_before = Duration::ZERO;
         }
+        self.producers.retain(|_, (rows, rate)| take(rows) > 0 || *rate > 0.0);
+    }
+
+    /// Makes a mere claim of its steady rate.
+    fn demote(&mut self) {
+        let rate = self.claim.map_or(0.0, |(rate, _)| rate).max(self.steady_rate());
+        (self.claim, self.rates) = (Some((rate, self.rates.len())), [0.0; 2]);
     }
 }
 
 impl Inflow {
+    /// Begins a generation, whose inbox holds so many bytes. Its first window starts at its first data epoch, so that the silence
+    /// of a recovery is not taken for a lower rate.
+    pub(super) fn resume(&self, mut inherited: ProducerRates, capacity_bytes: usize) {
+        // A new leader has none to hand on.
+        self.producer_rates().into_iter().for_each(|(key, rate)| _ = inherited.entry(key).or_insert(rate));
+        let (state, max_byte_rate) = (&mut *self.0.lock(), capacity_bytes as f64 / EPOCH_DEADLINE.as_secs_f64());
+        let waits =
+            |Table { waiting, waited, waited_before, .. }| Table { waiting, waited, waited_before, ..Table::default() };
+        let tables = take(&mut state.tables).into_iter().map(|(id, table)| (id, waits(table))).collect();
+        *state = State { tables, inherited, max_byte_rate, ..State::default() };
+    }
+
     /// Notes that a write of these `rows` has arrived.
     pub(super) fn arrive<'a>(&'a self, rows: &'a BTreeMap<RelationId, u64>) -> Waiting<'a> {
         let (tables, now) = (&mut self.0.lock().tables, Instant::now());
@@ -76,44 +172,67 @@ impl Inflow {
         Waiting(self, rows)
     }
 
-    /// Notes that a stream's batch of these `rows` has been admitted.
-    pub(super) fn admit(&self, rows: &[(RelationId, u64)]) {
-        let tables = &mut self.0.lock().tables;
-        rows.iter().for_each(|&(table, rows)| tables.entry(table).or_default().rows += rows);
+    /// Notes that a `producer`'s batch of these `rows`, and so many `bytes`, has been admitted.
+    pub(super) fn admit(&self, producer: &str, rows: &[(RelationId, u64)], bytes: usize) {
+        let (State { tables, inherited, .. }, at) = (&mut *self.0.lock(), Instant::now());
+        for &(id, rows) in rows {
+            let table = tables.entry(id).or_default();
+            let rate = inherited.remove(&(id, producer.into())).unwrap_or(0.0);
+            table.rates = table.rates.map(|of_others| of_others + rate);
+            table.producers.entry(producer.into()).or_insert((0, rate)).0 += rows;
+            table.behind.iter_mut().for_each(|(_, admitted)| *admitted += rows);
+            table.batches.push(Admission { at: at - table.waited_lately, rows, bytes });
+        }
     }
 
     /// Notes that a data epoch begins. Returns the longest that a table whose writes it leaves waiting has been held back.
     pub(super) fn begin_data_epoch(&self) -> Duration {
-        let (State { window_began, long_windows, tables }, now) = (&mut *self.0.lock(), Instant::now());
+        let (State { began, period, long_epochs, tables, max_byte_rate, .. }, now) =
+            (&mut *self.0.lock(), Instant::now());
         tables.values_mut().for_each(|table| table.count_wait(now, 0));
         let held_back = tables.values().filter(|it| it.waiting.is_some()).map(|it| it.waited_before + it.waited).max();
-        let length = now - *window_began.get_or_insert(now);
-        if length >= MIN_WINDOW {
-            *window_began = Some(now);
+        let (window_began, epoch_began) = began.get_or_insert((now, now));
+        *period = now - std::mem::replace(epoch_began, now);
+        tables.values_mut().for_each(|table| table.end_period(now, *period, *max_byte_rate));
+        *long_epochs = if *period > EPOCH_DEADLINE { *long_epochs + 1 } else { 0 };
+        if *long_epochs >= MAX_LONG_EPOCHS {
+            tables.values_mut().filter(|it| it.behind.is_some()).for_each(Table::demote);
+        }
+        if now - *window_began >= MIN_WINDOW {
+            let length = now - std::mem::replace(window_began, now);
             tables.values_mut().for_each(|table| table.end_window(length));
-            *long_windows = if length > EPOCH_DEADLINE { *long_windows + 1 } else { 0 };
-            if *long_windows >= MAX_LONG_WINDOWS {
-                tables.values_mut().filter(|it| !it.waited_before.is_zero()).for_each(|it| it.rates = [0.0; 2]);
-            }
             tables.retain(|_, it| it.waiting.is_some() || !it.waited_before.is_zero() || it.rates[1] > 0.0);
         }
         held_back.unwrap_or_default()
     }
 
-    /// The rows that each table's steady rate brings in this much `time`.
-    pub(super) fn steady_rows(&self, time: Duration) -> BTreeMap<RelationId, u64> {
-        let rows = |table: &Table| (table.rates[0].min(table.rates[1]) * time.as_secs_f64()) as u64;
-        self.0.lock().tables.iter().map(|(&id, table)| (id, rows(table))).collect()
+    /// The time between the last two data epochs.
+    pub(super) fn period(&self) -> Duration {
+        self.0.lock().period
     }
 
-    /// Forgets a table's steady rate, which has proved too much for its views.
+    pub(super) fn rates(&self) -> BTreeMap<RelationId, Rate> {
+        let rate = |table: &Table| {
+            let (steady, claimed) = (table.steady_rate(), table.claim.map_or(0.0, |(rate, _)| rate));
+            let behind = table.behind.map(|(since, rows)| (since.elapsed(), rows));
+            Rate { steady, claimed: if claimed > steady * CLAIM_ERROR { claimed } else { 0.0 }, behind }
+        };
+        self.0.lock().tables.iter().map(|(&id, table)| (id, rate(table))).collect()
+    }
+
+    /// Each producer's part of its table's steady rate.
+    pub(super) fn producer_rates(&self) -> ProducerRates {
+        let mut rates = ProducerRates::new();
+        for (&id, table) in self.0.lock().tables.iter().filter(|(_, table)| table.steady_rate() > 0.0) {
+            let scale = table.steady_rate() / table.producers.values().map(|(_, rate)| rate).sum::<f64>();
+            rates.extend(table.producers.iter().map(|(name, (_, rate))| ((id, name.clone()), rate * scale)));
+        }
+        rates
+    }
+
+    /// Forgets a table's rates, which have proved too much for its views.
     pub(super) fn forget_rate(&self, table: RelationId) {
-        self.0.lock().tables.entry(table).and_modify(|table| table.rates = [0.0; 2]);
-    }
-
-    /// Starts the window anew at the next data epoch, so that the silence of a recovery is not taken for a lower rate.
-    pub(super) fn resume(&self) {
-        self.0.lock().window_began = None;
+        self.0.lock().tables.entry(table).and_modify(|table| (table.rates, table.claim) = ([0.0; 2], None));
     }
 }
 
@@ -136,12 +255,12 @@ mod tests {
     /// Returns the steady rate, and the milliseconds that the table has been held back.
     async fn period(inflow: &Inflow, rows: u64, milliseconds: u64) -> (u64, u128) {
         let further = [(TABLE, 0)].into();
-        inflow.admit(&[(TABLE, rows)]);
+        inflow.admit("p", &[(TABLE, rows)], 0);
         advance(Duration::from_millis(2000 - milliseconds)).await;
         let _waiting = (milliseconds > 0).then(|| inflow.arrive(&further));
         advance(Duration::from_millis(milliseconds)).await;
         let held_back = inflow.begin_data_epoch();
-        (inflow.steady_rows(Duration::from_secs(1)).get(&TABLE).copied().unwrap_or(0), held_back.as_millis())
+        (inflow.rates().get(&TABLE).map_or(0, |rate| rate.steady as u64), held_back.as_millis())
     }
 
     async fn steady() -> Inflow {
@@ -170,6 +289,42 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn windows_of_two_short_epochs_cost_no_steady_rate() {
+        let inflow = steady().await;
+        for _ in 0..21 {
+            inflow.admit("p", &[(TABLE, 125)], 0);
+            advance(Duration::from_millis(1250)).await;
+            inflow.begin_data_epoch();
+        }
+        assert_eq!(period(&inflow, 100, 1000).await.0, 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_producer_takes_its_steady_rate_to_a_new_home_where_it_is_behind_from_the_start() {
+        let new_home = Inflow::default();
+        new_home.resume(steady().await.producer_rates(), 0);
+        new_home.begin_data_epoch();
+        assert_eq!(period(&new_home, 20, 1900).await.0, 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_claims_the_pace_at_which_it_came_until_it_was_held_back_unless_no_inbox_holds_that() {
+        for (batch_bytes, claimed) in [(10, 500), (1000, 0)] {
+            let inflow = Inflow::default();
+            inflow.resume(ProducerRates::new(), 1000);
+            inflow.begin_data_epoch();
+            for _ in 0..6 {
+                inflow.admit("p", &[(TABLE, 50)], batch_bytes);
+                advance(Duration::from_millis(100)).await;
+            }
+            period(&inflow, 50, 1900).await;
+            assert_eq!(inflow.rates()[&TABLE].claimed.round() as u64, claimed);
+            period(&inflow, 9000, 1900).await;
+            assert_eq!(inflow.rates()[&TABLE].claimed, 0.0, "it has sent more than it claimed");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_short_waits_of_a_table_that_keeps_up_do_not_add_up() {
         let inflow = steady().await;
         for _ in 0..10 {
@@ -182,7 +337,7 @@ mod tests {
         let inflow = steady().await;
         assert_eq!(period(&inflow, 1_000_000, 0).await, (100, 0));
         advance(Duration::from_secs(30)).await;
-        inflow.resume();
+        inflow.resume(ProducerRates::new(), 0);
         inflow.begin_data_epoch();
         assert_eq!([period(&inflow, 200, 0).await, period(&inflow, 0, 0).await], [(100, 0), (0, 0)]);
     }

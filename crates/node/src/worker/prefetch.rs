@@ -4,6 +4,9 @@
 //! It follows those that a join or a drain is about to bring, and those of which it is the second home. No answer
 //! rests on either, only freshness.
 //!
+//! Most of a fetch's cost lies in the kernel, where no executor can put the epochs first. So a second home that is cold is filled
+//! only while the leader says that the cluster has time for it.
+//!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
 //! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,
 //! which would otherwise clog that path until the worker failed its probes. But a bulk load outruns any path, so it turns back
@@ -11,6 +14,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,6 +33,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 /// The most bytes that a second home fetches of one commit. One that is far behind would otherwise spend minutes on runs that
 /// merges have replaced, and keep those from the collector.
 const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
+/// The same for each thread, until it is warm. A larger fetch would make an epoch late before the leader could hold the next one back.
+const MAX_FOLLOWED_BYTES_PER_THREAD: u64 = 128 << 20;
 /// A fetch that takes no longer has kept up with the commits.
 const QUICK: Duration = Duration::from_secs(1);
 /// A fetch of no more bytes takes as long as the bucket's latency makes it, which no warming would shorten.
@@ -150,12 +156,19 @@ impl Shared {
         // That keeps what it has of them already, from before a restart or from having owned them. Commits would sweep it out.
         let _ = self.prefetch(prefetcher, partitions, 0).await;
         sleep(FIRST_PAUSE).await;
+        let mut has_been_warm = false;
         loop {
             let began = Instant::now();
-            match self.prefetch(prefetcher, partitions, MAX_FOLLOWED_BYTES).await {
+            let max_bytes = match () {
+                () if has_been_warm => MAX_FOLLOWED_BYTES,
+                () if self.assignment().is_ok_and(|it| it.holds_second_homes.load(Relaxed)) => 0,
+                () => MAX_FOLLOWED_BYTES.min(MAX_FOLLOWED_BYTES_PER_THREAD * self.host.threads as u64),
+            };
+            match self.prefetch(prefetcher, partitions, max_bytes).await {
                 Ok((commit, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
                     tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len());
                     if left_bytes == 0 {
+                        has_been_warm = true;
                         let _ = timeout(2 * PAUSE, self.snapshots.commit_after(commit)).await;
                     }
                 }

@@ -29,6 +29,8 @@ const BATCH_ROWS: u32 = 100;
 thread_local! {
     /// How many times as long as usual all work takes.
     static STRETCH: Cell<u32> = const { Cell::new(1) };
+    /// How many times as many batches as usual the stream brings.
+    static SURGE: Cell<u32> = const { Cell::new(1) };
     static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -60,10 +62,11 @@ impl Loaded {
             this.create(TABLE, percent).await;
         }
         let mut stream = this.workers[0].produce(TABLE, "p", Duration::ZERO).await.unwrap();
-        let (acknowledged, began) = (this.acknowledged.clone(), Instant::now());
+        let (acknowledged, mut due) = (this.acknowledged.clone(), Instant::now());
         tokio::spawn(async move {
             for offset in 1.. {
-                let (due, acknowledged) = (began + BETWEEN_BATCHES * offset, acknowledged.clone());
+                due += BETWEEN_BATCHES / SURGE.get();
+                let acknowledged = acknowledged.clone();
                 sleep_until(due).await;
                 let batch = StreamBatch { put: put(TABLE, offset * BATCH_ROWS, BATCH_ROWS), ..batch(offset.into()) };
                 let receipt = stream.send(offset.into(), batch).await.unwrap();
@@ -182,6 +185,61 @@ async fn at_half_speed_the_oldest_views_stay_fresh_and_the_youngest_trail_until_
         cluster.assert_whole_within(10 * seconds).await;
         cluster.assert_oldest_fresh(4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_load_that_never_fitted_the_oldest_views_are_fresh_and_the_youngest_trail() {
+    for (percent, surge) in [(6, 2), (7, 2), (5, 3)] {
+        let mut cluster = Loaded::start(&[percent; 10]).await;
+        SURGE.set(surge);
+        let views = cluster.watch(30, |_| false).await;
+        assert!(views[9].is_trailing && views.is_sorted_by_key(|it| it.is_trailing), "{}", describe(&views));
+        cluster.assert_oldest_fresh(3);
+        SURGE.set(1);
+        cluster.assert_whole_within(60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_that_were_shed_return_oldest_first() {
+    let mut cluster = Loaded::start(&[7; 10]).await;
+    STRETCH.set(2);
+    cluster.watch(10, |_| false).await;
+    for second in 10..120 {
+        STRETCH.set(if second < 60 { 2 } else { 1 });
+        let views = cluster.watch(1, |_| false).await;
+        assert!(views.is_sorted_by_key(|view| view.is_trailing), "after {second} s, {}", describe(&views));
+    }
+    cluster.assert_whole_within(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slowdown_after_a_long_heavy_load_is_no_flood() {
+    let mut cluster = Loaded::start(&[7; 10]).await;
+    cluster.watch(40, |_| false).await;
+    STRETCH.set(4);
+    cluster.watch(30, |_| false).await;
+    cluster.peaks.clear();
+    cluster.watch(20, |_| false).await;
+    cluster.assert_oldest_fresh(1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_cluster_refuses_a_new_view_at_once_unless_it_needs_next_to_no_room() {
+    let mut cluster = Loaded::start(&[7; 10]).await;
+    STRETCH.set(2);
+    cluster.watch(30, |_| false).await;
+    let quiet_table = cluster.define(Kind::Table { key: Vec::new() }).await;
+    cluster.create(TABLE, 7).await;
+    cluster.create(quiet_table, 7).await;
+    let views = cluster.watch(10, |_| false).await;
+    assert!(
+        matches!(&views[10].state, ViewState::Failed(why) if why.state == SqlState::REFUSED),
+        "{}",
+        describe(&views)
+    );
+    assert!(is_whole(&views[11]), "{}", describe(&views));
+    cluster.assert_oldest_fresh(4);
 }
 
 #[tokio::test(start_paused = true)]

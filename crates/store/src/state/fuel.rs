@@ -12,6 +12,7 @@
 //! **Epochs go first.** A merge that shared a core with an epoch would double its length, for as long as the merge lasts. So fuel
 //! is burned only between epochs, unless merges are in *arrears*: they have done less than writes have paid for since they were
 //! last idle, by more than a fixed amount. That delays them by a bounded volume of writes, and leaves the argument above as it is.
+//! The same bound holds while they are *held* for a handover, and take no idle time either.
 
 use tokio::sync::{Semaphore, watch};
 
@@ -39,6 +40,7 @@ pub(super) struct Fuel {
 #[derive(Default)]
 struct Priority {
     is_epoch_running: bool,
+    is_held: bool,
     /// The bytes that writes have paid for since merges were last idle, less those that have been merged.
     arrears: u64,
 }
@@ -64,6 +66,19 @@ impl Fuel {
         RunningEpoch(self.priority.clone())
     }
 
+    pub fn hold(&self, is_held: bool) {
+        self.priority.send_modify(|it| it.is_held = is_held);
+    }
+
+    /// Waits until merges are not held, or are in arrears.
+    pub async fn released(&self) {
+        let _ = self.priority.subscribe().wait_for(|it| !it.is_held || it.arrears > self.max_arrears()).await;
+    }
+
+    fn max_arrears(&self) -> u64 {
+        MAX_ARREARS * self.capacity as u64 * UNIT_BYTES
+    }
+
     /// Notes that no large merge is due.
     pub fn clear_arrears(&self) {
         self.priority.send_modify(|it| it.arrears = 0);
@@ -86,7 +101,7 @@ impl Fuel {
         let (permits, when_idle) = (bytes.div_ceil(UNIT_BYTES as usize).min(self.capacity) as u32, work.clone());
         let when_idle = async { self.background.run(async move { Ok(when_idle()) }).await };
         self.priority.send_modify(|it| it.arrears = it.arrears.saturating_sub(bytes as u64));
-        let max_arrears = MAX_ARREARS * self.capacity as u64 * UNIT_BYTES;
+        let max_arrears = self.max_arrears();
         let fueled = async {
             let fuel = self.permits.acquire_many(permits).await.expect("it is never closed");
             let _ = self.priority.subscribe().wait_for(|it| !it.is_epoch_running || it.arrears > max_arrears).await;

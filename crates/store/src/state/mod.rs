@@ -380,6 +380,11 @@ impl State {
         self.shared.objects.fuel.begin_epoch()
     }
 
+    /// Has large merges begin no further slice unless they are in arrears, or lets them go on.
+    pub fn hold_large_merges(&self, are_held: bool) {
+        self.shared.objects.fuel.hold(are_held);
+    }
+
     /// Says which views are unfinished.
     pub fn set_unfinished(&mut self, views: BTreeSet<RelationId>) {
         *self.shared.unfinished.lock() = views;

@@ -59,6 +59,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     }
     let mut census_at = Some(Instant::now());
     while stored.changed().await.is_ok() {
+        if lane == Lane::Large {
+            shared.objects.fuel.released().await;
+        }
         let claimed = claim(&shared, lane, census_at.take_if(|at| *at <= Instant::now()).is_some());
         census_at.get_or_insert_with(|| Instant::now() + PAUSES_PER_CENSUS * MAX_PAUSE.min(pause()));
         let is_idle = claimed.iter().all(Vec::is_empty);
