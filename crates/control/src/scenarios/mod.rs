@@ -405,6 +405,7 @@ impl Story {
         self.trace.push(line);
         self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
         (self.starts_steps, self.stops_new_views) = (barrier.allowance.starts_steps, barrier.allowance.stops_new_views);
+        self.holds_second_homes = barrier.allowance.holds_second_homes;
         self.scanners = barrier.allowance.scanners.len();
 
         let mut news = Vec::new();
