@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, Decimal128Array};
-use arrow::compute::filter_record_batch;
+use arrow::array::Decimal128Array;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::ipc::column_bytes;
@@ -14,8 +13,10 @@ use seamline_core::write::{Digest, HIDDEN_KEY, Operation, Put, RowKey, RowMap, S
 use seamline_core::{Changes, RelationId, Result, SqlState, batches};
 
 use super::bulk::Bulk;
+use super::columns::{key_columns, only_keys, stored_types, upgrade};
 use super::dml::Effect;
-use super::table::{Recomputed, Table, key_columns, stored_types, upgrade};
+use super::table::{Recomputed, Table};
+use super::withdrawal::Withdrawal;
 use crate::guard::compute;
 
 /// The most statements on one table that are run again at the commit, where an epoch waits for them. A transaction with more
@@ -28,8 +29,8 @@ const SMALL_INSERT_BYTES: usize = 1 << 20;
 /// About the bytes that an array takes beside its values.
 const BYTES_PER_ARRAY: usize = 256;
 
-/// What makes a table's writes: steps for the keys that were read first, and puts for the others.
-pub type Finished = (Vec<Step>, Vec<Put>);
+/// What makes a table's writes: steps for the keys that were read first, and a put for the others.
+pub type Finished = (Vec<Step>, Option<Put>);
 
 #[derive(Clone)]
 pub struct WriteSet {
@@ -37,14 +38,18 @@ pub struct WriteSet {
     relation: Arc<Relation>,
     /// The [bulk](super::bulk) statements, which run before the log. They are numbered like its entries.
     bulk: Vec<(usize, Bulk)>,
+    /// What its earlier logs have left among those. They are numbered likewise.
+    withdrawals: Vec<(usize, Withdrawal)>,
     /// Each with the number of savepoints that the transaction had made before it.
     log: Vec<(usize, Entry)>,
     /// How many changes the transaction had made after its first write to this version of the table.
     pub changes: usize,
     /// How many of the transaction's statements preceded its last query of the table.
     pub statements_before_query: usize,
-    /// What it was before its first write to this version, and the number of savepoints by then. A rollback of an alteration returns to this.
+    /// What it was before its log was last rewritten, and the number of savepoints by then. A rollback of that returns to this.
     earlier: Option<(usize, Arc<WriteSet>)>,
+    /// The bytes of the logs that only `earlier` has.
+    earlier_bytes: usize,
     size: Size,
     index: Option<Index>,
     recomputed: Recomputed,
@@ -83,6 +88,8 @@ impl WriteSet {
         Self {
             relation,
             bulk,
+            withdrawals: Vec::new(),
+            earlier_bytes: 0,
             log,
             changes,
             statements_before_query: 0,
@@ -99,12 +106,17 @@ impl WriteSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.is_empty() && self.bulk.is_empty()
+        self.log.is_empty() && self.only_inserts()
     }
 
     /// Whether any of its rows rests on what the commit had for that key.
     pub fn has_read(&self) -> bool {
-        self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect, _) if !effect.read.is_empty()))
+        self.withdrawals().any(Withdrawal::has_checks)
+            || self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(effect, _) if !effect.read.is_empty()))
+    }
+
+    pub fn withdrawals(&self) -> impl Iterator<Item = &Withdrawal> {
+        self.withdrawals.iter().map(|(_, withdrawal)| withdrawal)
     }
 
     pub fn bulk(&self) -> impl Iterator<Item = &Bulk> {
@@ -120,28 +132,70 @@ impl WriteSet {
         self.size.dmls > 0
     }
 
-    /// Adds a bulk statement, which came after so many `savepoints`. The statements of the log lose their bulk forms, which
-    /// would run after this one.
-    pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk) {
-        for (_, entry) in &mut self.log {
-            if let Entry::Dml(_, form) = entry {
-                *form = None;
-            }
-        }
+    /// Adds a bulk statement, which came after so many `savepoints`, with its `effect` on the rows of the log.
+    pub fn add_bulk(&mut self, savepoints: usize, bulk: Bulk, effect: Effect) -> Result<()> {
+        self.dml(savepoints, effect, Vec::new(), None);
+        self.withdraw(bulk.dml.table, bulk.layers, savepoints)?;
         self.bulk.push((savepoints, bulk));
+        Ok(())
+    }
+
+    /// Turns its log into a [`Withdrawal`] from so many `layers`, and one insertion of the resulting rows.
+    pub fn withdraw(&mut self, table: RelationId, layers: usize, savepoints: usize) -> Result<()> {
+        if self.log.is_empty() {
+            return Ok(());
+        }
+        let Index { rows, generated, .. } = self.whole_index()?;
+        let read = if self.has_dml() { self.read() } else { rows.get(&[])? };
+        let (all, free) = (rows.select(|_| true)?, rows.select(|key| generated.contains(key))?);
+        let expected = Changes::concat([&read, &only_keys(&self.relation, &free)]);
+        // The hidden keys of new rows are in no layer.
+        let written = if self.relation.key().is_empty() { &read } else { &all };
+        if layers > 0 && !written.is_empty() {
+            let withdrawal = Withdrawal::new(&self.relation, (layers, self.bulk.len()), expected, written)?;
+            self.withdrawals.push((savepoints, withdrawal));
+        }
+        let new = all.added().project(&Vec::from_iter(0..self.relation.columns.len()));
+        self.log =
+            Vec::from_iter((!new.is_empty()).then(|| (savepoints, Entry::Insert(Put::new(table, new.to_batch())))));
+        (self.recomputed, self.computed_columns) = Default::default();
+        self.recount();
+        Ok(())
+    }
+
+    /// Must precede a spill or a withdrawal, which treat all of its log as having come after so many `savepoints`. The innermost of
+    /// those that remain has the number `last`.
+    pub fn keep_for_rollback(&mut self, last: usize, savepoints: usize) {
+        if self.log.first().is_some_and(|(made, _)| *made < last) {
+            self.earlier = Some((savepoints, Arc::new(Self { index: None, ..self.clone() })));
+            self.earlier_bytes += self.size.bytes;
+        }
+    }
+
+    /// Does some long `work` on it, on another thread. If that fails or is abandoned, it has only lost its index.
+    pub async fn rewrite<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let index = self.index.take();
+        let mut copy = Self { index, ..self.clone() };
+        let (copy, result) = compute(move || work(&mut copy).map(|result| (copy, result))).await?;
+        *self = copy;
+        Ok(result)
+    }
+
+    /// How many layers precede its last bulk statement or withdrawal. No more rows may go into those.
+    pub fn layers_in_use(&self) -> usize {
+        self.bulk().map(|it| it.layers).chain(self.withdrawals().map(|it| it.layers)).max().unwrap_or(0)
+    }
+
+    pub fn has_log(&self) -> bool {
+        !self.log.is_empty()
     }
 
     /// Whether it has a log, and [`Self::spill_next`] can empty that.
     pub fn can_spill(&self) -> bool {
         !self.log.is_empty() && !self.log.iter().any(|(_, entry)| matches!(entry, Entry::Dml(_, None)))
-    }
-
-    /// Whether spilling can empty its log, all of which has come after the savepoint with this number.
-    pub fn can_spill_all_since(&self, savepoint: usize) -> bool {
-        let deletes =
-            |entry: &Entry| matches!(entry, Entry::Dml(it, _) if it.written.weights.iter().any(|&weight| weight < 0));
-        let leaves_none = self.can_spill_rows() && !self.log.iter().any(|(_, entry)| deletes(entry));
-        self.log.first().is_none_or(|(made, _)| *made >= savepoint && (self.can_spill() || leaves_none))
     }
 
     /// Turns the DML statements that begin its log into bulk ones on so many `layers`, and takes out the insertions that follow them.
@@ -162,15 +216,13 @@ impl WriteSet {
         self.log = log.collect();
         (self.recomputed, self.computed_columns) = Default::default();
         self.recount();
-        if puts.is_empty() { Ok(puts) } else { generated_apart(Put::concat(&{ puts })?) }
+        if puts.is_empty() { Ok(puts) } else { Put::concat(&{ puts })?.generated_apart() }
     }
 
     /// Takes out the resulting rows of a table with a key, whatever has written them. Those that rest on the rows that they
-    /// replace come with the digest of those. Only deletions remain.
+    /// replace come with the digest of those. Only deletions remain, after the insertions of those keys that must be free.
     pub fn spill_rows(&mut self, table: RelationId) -> Result<Vec<(Put, Option<Digest>)>> {
-        let index = self.take_index()?;
-        let unindexed = &self.log[index.entries..];
-        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let Index { rows, generated, .. } = self.whole_index()?;
         let (read, all) = (self.read(), rows.select(|_| true)?);
         let (read_keys, present, deleted) =
             (BTreeSet::from_iter(rows.keys_of(&read)?), all.added(), all.negated().added().negated());
@@ -186,15 +238,15 @@ impl WriteSet {
         inserted.generated =
             keys.iter().filter(|key| !read_keys.contains(*key)).map(|key| generated.contains(key)).collect();
 
-        let rest = Effect {
-            read: having(&read, &|key| deleted_keys.contains(key))?,
-            written: having(&deleted, &|key| !generated.contains(key))?,
-            step: None,
-        };
-        self.log = Vec::from_iter((!rest.written.is_empty()).then_some((0, Entry::Dml(rest, None))));
+        let free = having(&deleted, &|key| generated.contains(key))?;
+        let claims = Put { generated: vec![true; free.len()], ..Put::new(table, free.to_batch()) };
+        let rest = Effect { read: having(&read, &|key| deleted_keys.contains(key))?, written: deleted, step: None };
+        let made = self.log.last().map_or(0, |(made, _)| *made);
+        self.log = Vec::from_iter((!free.is_empty()).then_some((made, Entry::Insert(claims))));
+        self.log.extend((!rest.written.is_empty()).then_some((made, Entry::Dml(rest, None))));
         (self.recomputed, self.computed_columns) = Default::default();
         self.recount();
-        let puts = generated_apart(inserted)?.into_iter().map(|put| (put, None)).chain([(computed, Some(replaced))]);
+        let puts = inserted.generated_apart()?.into_iter().map(|put| (put, None)).chain([(computed, Some(replaced))]);
         Ok(puts.filter(|(put, _)| put.rows.num_rows() > 0).collect())
     }
 
@@ -211,12 +263,13 @@ impl WriteSet {
     }
 
     pub fn only_inserts(&self) -> bool {
-        self.size.dmls == 0 && self.bulk.is_empty()
+        self.size.dmls == 0 && self.bulk.is_empty() && self.withdrawals.is_empty()
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.size.bytes + self.size.index_bytes - self.bytes_to_index()
+        let withdrawn = self.withdrawals().map(|it| it.bytes).sum::<usize>();
+        self.earlier_bytes + withdrawn + self.size.bytes + self.size.index_bytes - self.bytes_to_index()
     }
 
     /// The memory that it would take on top of that, once it is read.
@@ -281,6 +334,7 @@ impl WriteSet {
             *self = Arc::unwrap_or_clone(earlier);
         }
         self.bulk.retain(|(made, _)| *made < savepoint);
+        self.withdrawals.retain(|(made, _)| *made < savepoint);
         if self.log.last().is_some_and(|(made, _)| *made >= savepoint) {
             self.log.retain(|(made, _)| *made < savepoint);
             self.recount();
@@ -335,10 +389,17 @@ impl WriteSet {
             relation: self.relation.clone(),
             layers,
             bulk: self.bulk().cloned().collect(),
+            withdrawals: self.withdrawals().cloned().collect(),
             own: self.index.insert(index).rows.clone(),
             recomputed: self.recomputed.clone(),
             computed_columns: self.computed_columns.clone(),
         })
+    }
+
+    fn whole_index(&mut self) -> Result<Index> {
+        let index = self.take_index()?;
+        let unindexed = &self.log[index.entries..];
+        index.extended(&self.relation, unindexed)
     }
 
     fn take_index(&mut self) -> Result<Index> {
@@ -356,27 +417,22 @@ impl WriteSet {
         } else if self.size.dmls == 0 {
             let put = |(_, entry)| if let Entry::Insert(put) = entry { Some(put) } else { None };
             let all = Put::concat(&Vec::from_iter(self.log.into_iter().filter_map(put)))?;
-            return Ok((Vec::new(), vec![Put { table, ..all }]));
+            return Ok((Vec::new(), Some(Put { table, ..all })));
         }
-        let index = self.take_index()?;
-        let unindexed = &self.log[index.entries..];
-        let Index { rows, generated, .. } = index.extended(&self.relation, unindexed)?;
+        let Index { rows, generated, .. } = self.whole_index()?;
         let read = self.read();
         let read_keys = BTreeSet::from_iter(rows.keys_of(&read)?);
 
+        // A row that was inserted and then deleted has replaced any row with its key, or else its key must still be free.
         let unread = rows.select(|key| !read_keys.contains(key))?;
-        let columns = Vec::from_iter(0..self.relation.columns.len());
-        let mut inserts = Put::new(table, unread.added().project(&columns).to_batch());
-        if !generated.is_empty() {
-            inserts.generated = rows.keys_of(&unread.added())?.iter().map(|key| generated.contains(key)).collect();
+        let unread = if self.relation.key().is_empty() { unread.added() } else { unread };
+        let mut put = Put::new(table, unread.project(&Vec::from_iter(0..self.relation.columns.len())).to_batch());
+        if unread.weights.contains(&-1) {
+            put.deletes = unread.weights.iter().map(|&weight| weight < 0).collect();
         }
-        // A row that was inserted and then deleted has replaced any row with its key, unless that key was made up for it.
-        let deleted = unread.negated().added();
-        let has_replaced = |key: &RowKey| !self.relation.key().is_empty() && !generated.contains(key);
-        let deleted = deleted.filter(&rows.keys_of(&deleted)?.iter().map(has_replaced).collect());
-        let deletes =
-            Put { deletes: vec![true; deleted.len()], ..Put::new(table, deleted.project(&columns).to_batch()) };
-        let puts = [inserts, deletes].into_iter().filter(|put| put.rows.num_rows() > 0).collect();
+        if !generated.is_empty() {
+            put.generated = rows.keys_of(&unread)?.iter().map(|key| generated.contains(key)).collect();
+        }
 
         let mut recomputed = std::mem::take(&mut *self.recomputed.lock());
         recomputed.retain(|key| read_keys.contains(key));
@@ -389,7 +445,7 @@ impl WriteSet {
             let fixed = Step { rows: rows.get(&rows.keys_of(&expected)?)?, operation: Operation::Put };
             steps.extend([Step { rows: expected, operation: Operation::Expect }, fixed]);
         }
-        Ok((steps, puts))
+        Ok((steps, (!unread.is_empty()).then_some(put)))
     }
 
     /// All that the log does to `keys`.
@@ -408,24 +464,6 @@ impl WriteSet {
         }
         Ok(steps)
     }
-}
-
-/// An insertion's rows that have generated keys, and then the others.
-fn generated_apart(put: Put) -> Result<Vec<Put>> {
-    if !put.generated.contains(&true) {
-        return Ok(vec![Put { generated: Vec::new(), ..put }]);
-    } else if !put.generated.contains(&false) {
-        return Ok(vec![put]);
-    }
-    let part = |is_generated: bool| {
-        let rows = filter_record_batch(
-            &put.rows,
-            &BooleanArray::from_iter(put.generated.iter().map(|&it| it == is_generated)),
-        )?;
-        let generated = vec![true; if is_generated { rows.num_rows() } else { 0 }];
-        Ok(Put { generated, ..Put::new(put.table, rows) })
-    };
-    [true, false].into_iter().map(part).collect()
 }
 
 impl Size {
