@@ -88,6 +88,13 @@ def test_an_attached_table_stops_if_a_gap_is_older_than_tombstones_get(topic, cl
     assert cluster.value("SELECT * FROM v") == 2
 
 
+def other_clock(library, shift_s, has_moved):
+    """The environment of a process with such a clock."""
+    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
+    subprocess.run([*argv, "-o", library], input=OTHER_CLOCK, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 def stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved):
     """The outage outlasts any retention under an hour."""
     topic.create(retention_ms)
@@ -96,10 +103,9 @@ def stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_m
     cluster.stop(worker := cluster.workers[0], signal.SIGKILL)
     topic.send_each(("deleted", None), ("kept", {}))
     topic.remove(1)
-    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={shift_s}", f"-DMOVED={has_moved:d}", "-xc", "-"]
-    subprocess.run([*argv, "-o", tmp_path / "clock.so"], input=OTHER_CLOCK, text=True, check=True)
+    environment = other_clock(tmp_path / "clock.so", shift_s, has_moved)
     time.sleep(retention_ms % HOUR_MS / 1000)
-    worker.pid = cluster.spawn_node(worker.argv, worker.name, {"LD_PRELOAD": str(tmp_path / "clock.so")}).pid
+    worker.pid = cluster.spawn_node(worker.argv, worker.name, environment).pid
     cluster.nodes.append(worker)
     until(lambda: f" pid={worker.pid} " in (cluster.folder / f"{worker.name}.log").read_text(), "it has its ports")
     return has_stopped(cluster)
@@ -118,8 +124,14 @@ def test_a_wrong_clock_hides_no_lost_tombstone(topic, cluster, tmp_path, retenti
     assert stops_after_an_outage(topic, cluster, tmp_path, retention_ms, shift_s, has_moved) == stops
 
 
-@known_issue("on another machine, a clock that is behind by the length of an outage hides it", strict=False)
 def test_another_machines_clock_hides_no_lost_tombstone_in_a_quiet_topic(topic, cluster, tmp_path):
+    assert stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
+
+
+@known_issue("after a reboot, clocks that are all behind by the length of the outage hide it", strict=False)
+def test_clocks_that_are_all_behind_hide_no_lost_tombstone(topic, cluster, tmp_path):
+    cluster.restart("coordinator-0", other_clock(tmp_path / "leader.so", -12, has_moved=True))
+    patiently(cluster.sql, "FLUSH")
     stops = stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
     with shows_bug():
         assert stops
@@ -185,10 +197,12 @@ def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format,
     assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, kept), (3, 2, kept)]
 
 
-def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster):
+@pytest.mark.parametrize("stored", [None, ["10.0.0.1"]])
+def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster, stored):
+    """Unless the row has an array, which may have grown in the gap."""
     events, source = Debezium(n=INT, tags={"type": "array", "items": TEXT}), topic.source("t", format="debezium-json")
     topic.create()
-    topic.send_each(events.at(1).insert(id=1, n=1, tags=None))
+    topic.send_each(events.at(1).insert(id=1, n=1, tags=stored))
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
     cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
     await_offsets(cluster, {"t/0": 0})
@@ -197,7 +211,26 @@ def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topi
     topic.remove(1)
     cluster.start()
     await_offsets(cluster, {"t/0": 2})
-    assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+    if stored:
+        with refused("22000", "behind a gap"):
+            cluster.sql("SELECT * FROM t")
+    else:
+        assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+
+
+@known_issue("an inet[] whose only large value was compacted away looks like a NULL text[]")
+def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic, cluster):
+    events = Debezium(a={"type": "array", "items": TEXT})
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, a=None))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {topic.source('t', format='debezium-json')}")
+    cluster.kill()
+    topic.send_each(events.at(2).update(id=1, a=["10.0.0.1"] * 2000), events.at(3).update(id=1, a=None))
+    topic.remove(1)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    with shows_bug():
+        assert cluster.sql("SELECT reason FROM t_rejected")
 
 
 def test_a_transactions_marker_is_no_gap(stack, cluster, mock):

@@ -32,6 +32,8 @@ pub(crate) struct Recovery {
     /// Whether that was in the present one.
     has_taken_data: bool,
     until: Duration,
+    /// Whether partitions have moved without a handover since the cluster last had time to spare.
+    follows_failover: bool,
     /// How many producers that data epoch had, and how many have resumed in the present generation.
     producer_count: usize,
     resumed_count: usize,
@@ -41,6 +43,7 @@ pub(crate) struct Recovery {
     /// The furthest behind that any of its data epochs has left it, and how many in a row have done so.
     peak_lag: Duration,
     setbacks: u32,
+    has_lost_ground: bool,
     /// What each member has last reported.
     rates: BTreeMap<WorkerIndex, ProducerRates>,
     /// What the generation began with.
@@ -48,13 +51,22 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// That of the next generation, which starts `now`.
-    pub(crate) fn next(&self, now: Duration) -> Self {
+    /// That of the next generation, which starts `now`. It `is_failover` if partitions move without a handover.
+    pub(crate) fn next(&self, now: Duration, is_failover: bool) -> Self {
         let time = if self.is_busy() { MAX_RECOVERY } else { Duration::ZERO };
+        let follows_failover = is_failover || self.is_of_a_failover(now);
         let Self { data_epoch_took, producer_count, .. } = *self;
         // A producer that has been silent for a whole generation is forgotten.
         let earlier_rates = if self.has_taken_data { self.reported_rates().collect() } else { self.producer_rates() };
-        Self { data_epoch_took, producer_count, earlier_rates, until: now + time, began_at: now, ..Self::default() }
+        Self {
+            data_epoch_took,
+            producer_count,
+            earlier_rates,
+            follows_failover,
+            until: now + time,
+            began_at: now,
+            ..Self::default()
+        }
     }
 
     /// Takes all `reports` of a data epoch that `took` so long, and began a `period` after the last.
@@ -63,7 +75,8 @@ impl Recovery {
         let lag = took + reports.iter().map(|report| report.backlog).max().unwrap_or_default();
         if self.has_taken_data {
             self.setbacks = if lag > self.peak_lag && took > self.first_took { self.setbacks + 1 } else { 0 };
-            if took.max(self.data_epoch_took) <= period.mul_f64(MAX_LOAD) || self.setbacks >= SETBACKS {
+            self.has_lost_ground |= self.setbacks >= SETBACKS;
+            if took.max(self.data_epoch_took) <= period.mul_f64(MAX_LOAD) {
                 self.until = Duration::ZERO;
             }
         } else {
@@ -109,7 +122,12 @@ impl Recovery {
         now < self.began_at + MAX_RECOVERY
     }
 
+    /// Whether the cluster is still recovering from a failover.
+    pub(crate) fn is_of_a_failover(&self, now: Duration) -> bool {
+        self.follows_failover && now < self.until
+    }
+
     pub(crate) fn is_over(&self, now: Duration) -> bool {
-        now >= self.until
+        now >= self.until || self.has_lost_ground
     }
 }

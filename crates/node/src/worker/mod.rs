@@ -7,6 +7,7 @@
 
 mod assignment;
 mod calls;
+mod catalogs;
 mod clock;
 mod convoys;
 mod costs;
@@ -31,6 +32,7 @@ mod snapshots;
 mod source_writer;
 mod status;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -104,6 +106,7 @@ struct Shared {
     prefetch_source: Mutex<prefetch::Source>,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
+    is_second_home_cold: AtomicBool,
     draining: CancellationToken,
     released: CancellationToken,
     /// See [`Worker::failure`].
@@ -129,7 +132,7 @@ impl Worker {
         let lease = Lease::new(environment.clock.clone());
         let shared = Arc::new(Shared {
             me,
-            snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
+            snapshots: Snapshots::start(&environment, host.clone(), calls.clone()),
             host,
             clock: Arc::new(WorkerClock::start(environment.clock.clone())),
             environment,
@@ -148,6 +151,7 @@ impl Worker {
             warming: Mutex::default(),
             prefetch_source: Mutex::default(),
             second_home: watch::Sender::default(),
+            is_second_home_cold: AtomicBool::new(false),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
             failure: watch::Sender::new(None),
@@ -274,7 +278,7 @@ impl Shared {
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::Check(dial_back) => self.environment.answer_check(dial_back, link).await?,
             Purpose::HasLeader => link.sender.send(&self.leader().is_ok_and(|it| !it.is_silent())).await?,
-            Purpose::Follow(..) => {}
+            Purpose::Follow(..) | Purpose::Catalog(_) => {}
         }
         Ok(())
     }
@@ -369,6 +373,10 @@ impl Cluster for Worker {
 
     async fn unconfirmed_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
         Ok(self.0.read_patiently(|| self.0.snapshots.latest()).await?)
+    }
+
+    fn last_known_catalog(&self) -> Option<Arc<seamline_core::Catalog>> {
+        self.0.snapshots.catalogs.newest()
     }
 
     async fn vouches_for(&self, snapshot: &dyn Snapshot) -> Result<bool> {

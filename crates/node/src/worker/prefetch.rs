@@ -14,7 +14,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -35,6 +35,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
 /// The same for each thread, until it is warm. A larger fetch would make an epoch late before the leader could hold the next one back.
 const MAX_FOLLOWED_BYTES_PER_THREAD: u64 = 128 << 20;
+/// A second home that lacks more bytes is cold: a failover to it would wait for the bucket for seconds.
+const COLD_BYTES: u64 = 128 << 20;
 /// A fetch that takes no longer has kept up with the commits.
 const QUICK: Duration = Duration::from_secs(1);
 /// A fetch of no more bytes takes as long as the bucket's latency makes it, which no warming would shorten.
@@ -144,6 +146,7 @@ impl Shared {
         let mut named = self.second_home.subscribe();
         loop {
             let partitions = named.borrow_and_update().clone();
+            self.is_second_home_cold.fetch_and(!partitions.is_empty(), Ordering::Relaxed);
             tokio::select! {
                 biased;
                 _ = named.changed() => {}
@@ -154,17 +157,17 @@ impl Shared {
 
     async fn follow_partitions(&self, prefetcher: &mut Prefetcher, partitions: &[Partition]) -> Infallible {
         // That keeps what it has of them already, from before a restart or from having owned them. Commits would sweep it out.
-        let _ = self.prefetch(prefetcher, partitions, 0).await;
+        let _ = self.fetch_second_home(prefetcher, partitions, 0).await;
         sleep(FIRST_PAUSE).await;
         let mut has_been_warm = false;
         loop {
             let began = Instant::now();
             let max_bytes = match () {
                 () if has_been_warm => MAX_FOLLOWED_BYTES,
-                () if self.assignment().is_ok_and(|it| it.holds_second_homes.load(Relaxed)) => 0,
+                () if self.assignment().is_ok_and(|it| it.holds_second_homes.load(Ordering::Relaxed)) => 0,
                 () => MAX_FOLLOWED_BYTES.min(MAX_FOLLOWED_BYTES_PER_THREAD * self.host.threads as u64),
             };
-            match self.prefetch(prefetcher, partitions, max_bytes).await {
+            match self.fetch_second_home(prefetcher, partitions, max_bytes).await {
                 Ok((commit, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
                     tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len());
                     if left_bytes == 0 {
@@ -176,6 +179,17 @@ impl Shared {
             }
             sleep_until(began + PAUSE).await;
         }
+    }
+
+    async fn fetch_second_home(
+        &self,
+        prefetcher: &mut Prefetcher,
+        partitions: &[Partition],
+        max_bytes: u64,
+    ) -> Result<(Epoch, Fetched)> {
+        let (commit, fetched) = self.prefetch(prefetcher, partitions, max_bytes).await?;
+        self.is_second_home_cold.store(fetched.left_bytes > COLD_BYTES, Ordering::Relaxed);
+        Ok((commit, fetched))
     }
 
     /// Fetches `partitions` as of the latest commit, whose epoch it returns.
