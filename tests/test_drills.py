@@ -114,7 +114,7 @@ def test_900_views_keep_the_five_seconds_for_an_hour():
 
 @long
 @known_issue("a new generation's first epochs are slow, and take its backlog a little at a time", strict=False)
-@pytest.mark.parametrize("disturbance", ["kill", "kill-leader", "join", "drain", "rolling-restart", "half-speed"])
+@pytest.mark.parametrize("disturbance", ["kill", "kill-leader", "join", "drain", "rolling-restart", "half-speed", "kill-zone", "none"])
 def test_machines_come_and_go_within_the_five_seconds(disturbance):
     size = "--workers 6 --threads 1 --rows 6000000 --standing 300 --views lane_market --check-one-copy"
     assert_the_benchmark_keeps_the_five_seconds(f"{size} --scenario disturbed --disturbance {disturbance}")

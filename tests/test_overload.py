@@ -69,9 +69,8 @@ def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_ref
     assert VIEWS[-1] in shed and VIEWS[0] not in shed
     assert cluster.value("SELECT max(staleness_seconds) FROM seamline.views") > PROMISE_S
     with cluster.connect() as connection:
-        refusal = outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}")
-    assert refusal.sqlstate == "53000"
-    print(refusal)
+        connection.execute("SET statement_timeout = '30s'")
+        assert outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}").sqlstate == "53000"
     stopped.set()
     until(lambda: not trailing(cluster), "all views are back")
     assert cluster.sql(f"SELECT * FROM {VIEWS[-1]} EXCEPT {query(VIEWS[-1])}") == []
