@@ -291,7 +291,7 @@ impl Builds {
         }
         if begin_trial(&Vec::from_iter(entering.iter().map(|(_, entrant, _)| *entrant))) {
             for (id, entrant, definitions) in entering {
-                self.builds.entry(id).or_default().wait.attempt(conditions.now, true);
+                self.builds.entry(id).or_default().wait.attempt(conditions.now, entrant.is_new);
                 self.load.enter(id, entrant);
                 steps.enter(id, definitions);
             }

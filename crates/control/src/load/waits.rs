@@ -138,10 +138,9 @@ impl Wait {
         now >= self.next_attempt
     }
 
-    /// Notes that it does. Attempts that `back_off` come more seldom the longer it has waited, as each that fails wastes spare time
-    /// in which other views would have caught up.
-    pub fn attempt(&mut self, now: Duration, back_off: bool) {
-        self.next_attempt = now + if back_off { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
+    /// Notes that it does. A new view's trials that keep failing come more seldom, as they take the spare time from the backfills.
+    pub fn attempt(&mut self, now: Duration, is_new: bool) {
+        self.next_attempt = now + if is_new { (self.total / 2).min(3 * BETWEEN_ATTEMPTS) } else { BETWEEN_ATTEMPTS };
     }
 }
 
