@@ -90,7 +90,7 @@ impl Recovery {
     }
 
     fn reported_rates(&self) -> impl Iterator<Item = <ProducerRates as IntoIterator>::Item> {
-        self.rates.values().cloned().flatten()
+        self.rates.values().flat_map(ProducerRates::clone)
     }
 
     /// The rates that the next generation begins with.
