@@ -1,13 +1,14 @@
 //! How much of a worker's memory a Kafka table gets.
 //!
-//! > All consumers together hold about a quarter of the memory at most.
+//! > All consumers together hold about a quarter of the memory at most, and their batches shrink as the node fills.
 //!
 //! Each table has a consumer on every worker. They share that quarter equally, by the size of their batches. But each holds a
 //! few threads and a producer's batch whatever its share, so the number of tables has a limit.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use seamline_core::{LargestWorkers, Result, SqlState, memory};
+use seamline_core::memory::{self, Holder};
+use seamline_core::{LargestWorkers, Result, SqlState};
 
 use crate::job::DOWN;
 
@@ -91,7 +92,8 @@ impl Share {
     }
 
     pub fn batch_bytes(&self) -> usize {
-        (total_bytes() / CONSUMERS.load(Relaxed) / BATCHES_PER_SHARE).min(MAX_BATCH_BYTES)
+        let allowed_bytes = Holder::Kafka.allowance(memory::limit(), memory::available());
+        (allowed_bytes / CONSUMERS.load(Relaxed) / BATCHES_PER_SHARE).min(MAX_BATCH_BYTES)
     }
 }
 

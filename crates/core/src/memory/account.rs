@@ -12,6 +12,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::Holder;
 use super::allocator::{Balance, charging, live_bytes};
 use super::rule::{self, Kind};
 use crate::{Error, Result, SqlState};
@@ -62,7 +63,9 @@ pub fn observe(resident_bytes: usize, cached_bytes: usize) {
 /// less so many bytes that are taken to be `reusable`. Of `more`, only an eighth of the memory is added to that size: until the
 /// last eighth is reached, the allocator may have kept any amount of freed memory, and hands that out again first.
 fn used_bytes(more: usize, reusable: usize) -> usize {
-    let counted = (live_bytes() + limit() / 8).saturating_add(RESERVED_BYTES.load(Relaxed)).saturating_add(more);
+    let counted = (live_bytes() + Holder::Allocator.share(limit()))
+        .saturating_add(RESERVED_BYTES.load(Relaxed))
+        .saturating_add(more);
     let seen = (RESIDENT_BYTES.load(Relaxed) + more.min(limit() / 8)).saturating_sub(reusable);
     counted.max(seen).saturating_sub(CACHED_BYTES.load(Relaxed))
 }

@@ -7,12 +7,14 @@
 //!
 //! No allocation is ever refused. Instead the owner of an account waits for it to be [overdrawn](Account::overdrawn), and then
 //! drops its work; [`metered`] work looks at each checkpoint; and a step too large for either takes a [`Reservation`] first.
-//! Work that can wait for its memory does so in a [`Queue`], or until there is [`Headroom`].
+//! Work that can wait for its memory does so in a [`Queue`], or until there is [`Headroom`]. The node's own work has no
+//! account, and keeps to what the budget allows each [`Holder`].
 //!
 //! A view's row must fail or not by itself alone. So its expressions are [`limited`] one by one, whatever else the node holds.
 
 mod account;
 mod allocator;
+mod budget;
 mod headroom;
 mod queue;
 mod rule;
@@ -22,6 +24,7 @@ use std::sync::Mutex;
 pub use self::account::{Account, Rebate, Reservation, available, check_size, limit, observe, set_limit};
 pub use self::allocator::Counting;
 use self::allocator::thread_bytes;
+pub use self::budget::Holder;
 pub use self::headroom::Headroom;
 pub use self::queue::{Queue, Turn};
 pub use self::rule::Kind;

@@ -1,5 +1,7 @@
 //! The last resort: who gives way when a node is short of memory. It only decides, from the numbers that it is given.
 
+use super::Holder;
+
 /// Whose work an account is for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -14,8 +16,8 @@ impl Kind {
     /// they haven't caused is not theirs to make up for.
     pub(super) fn share(self, memory: usize) -> usize {
         match self {
-            Self::Client => memory / 8 * 3,
-            Self::View => memory / 4,
+            Self::Client => Holder::Clients.share(memory),
+            Self::View => Holder::Views.share(memory),
         }
     }
 }

@@ -36,6 +36,7 @@ use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Constant, Kind, Relation};
+use seamline_core::memory::{self, Holder};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, BuildProgress, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun,
@@ -212,7 +213,8 @@ impl Dataflow {
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
         self.keep_backlogs(barrier.epoch);
         let held_bytes = self.state.unflushed_bytes() + self.state.unmerged_bytes();
-        let memory_used = held_bytes as f64 / (self.host.memory_bytes / 4) as f64;
+        let allowed_bytes = Holder::Unflushed.allowance(self.host.memory_bytes as usize, memory::available());
+        let memory_used = held_bytes as f64 / allowed_bytes as f64;
         let upload = if barrier.commit {
             Some(self.checkpoint())
         } else {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use seamline_core::memory;
+use seamline_core::memory::{self, Holder};
 use seamline_store::{Class, Executor, Store, Threads};
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
@@ -140,7 +140,8 @@ fn trim_heap() {
 pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     memory::set_limit(memory_bytes as usize);
     let high_water = memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4);
-    let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
+    let (min_cache_bytes, low_water) =
+        (Holder::Cache.share(memory_bytes as usize) as u64, high_water - memory_bytes / 8);
     let ample_bytes = low_water.saturating_sub(MAX_GROWTH_BYTES / 2);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
     if memory_bytes < MIN_BYTES_FOR_HUGE_PAGES {
