@@ -38,12 +38,18 @@ impl Loose {
                     let value = Some(&column.values).filter(|_| !column.is_null(row));
                     match column.width {
                         Some(_) => put(&mut bytes, value.map(|values| values.integer(row))),
-                        None => put(&mut bytes, value.map(|values| values.bytes(row))),
+                        None => {
+                            let string = value.map(|values| values.bytes(row));
+                            put(&mut bytes, string.map(<[u8]>::len));
+                            bytes.extend_from_slice(string.unwrap_or_default());
+                        }
                     }
                 }
             }
             spans.push(start..bytes.len());
         }
+        // Flow control goes by their lengths, so they must hold no more than those.
+        bytes.shrink_to_fit();
         let bytes = Bytes::from(bytes);
         spans.into_iter().map(|span| Self(bytes.slice(span))).collect()
     }

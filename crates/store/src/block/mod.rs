@@ -272,7 +272,7 @@ impl Block {
         rows: Range<usize>,
         bound: &Key,
     ) -> usize {
-        let last_key = || self.columns(&order[..key_columns]).key(partition, rows.end - 1);
+        let last_key = || self.columns(&order[..key_columns]).key_within(partition, rows.end - 1, bound.len());
         match partition.cmp(&bound.partition()) {
             Ordering::Less => rows.end,
             Ordering::Equal if !bound.is_start() && !rows.is_empty() => match last_key().successor() <= *bound {

@@ -22,6 +22,8 @@ const ROWS_PER_ENTRY: usize = 4;
 /// The most distinct texts of a column that is merged by its codes, and the length of the longest.
 const MAX_LABELS: usize = 256;
 const MAX_LABEL_BYTES: usize = 256;
+/// The strings of rows that are this wide are measured before they are unpacked.
+const MEASURED_ROW_BYTES: usize = 4 << 10;
 
 /// Some rows of a block. Each range has a *lead*, which sorts before its rows' columns: their partition, say.
 #[derive(Clone)]
@@ -275,6 +277,12 @@ impl<'a> Picked<'a> {
                 *end = T::Offset::usize_as(bytes.len());
             }
         } else {
+            // A buffer that grew by doubling would take three times its bytes meanwhile.
+            let wide =
+                planes.iter().zip(&self.blocks).filter(|(_, (block, _))| block.row_bytes() >= MEASURED_ROW_BYTES);
+            let mut wide_bytes = 0;
+            wide.for_each(|(strings, (_, places))| places.for_each(|row| wide_bytes += strings.get(row).len()));
+            bytes.reserve_exact(wide_bytes);
             for (strings, (_, places)) in planes.into_iter().zip(&self.blocks) {
                 strings.unpack(places, &mut bytes, ends.split_off_mut(..places.len()).expect("room"));
             }

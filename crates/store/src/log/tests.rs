@@ -160,6 +160,7 @@ fn committing(number: u64, epoch: u64) -> Entry {
         trailing,
         once_readable: Default::default(),
         largest_workers: Default::default(),
+        smallest_workers: None,
     };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }

@@ -10,9 +10,9 @@ use arrow::datatypes::DataType;
 use seamline_core::Partition;
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use super::column::{Column, float_order};
+use super::key_bytes::{KeyBytes, MIN_SHARED_BYTES};
 
 const NULL_FIRST: u8 = 0;
 const VALUE: u8 = 1;
@@ -25,12 +25,8 @@ const ESCAPE: u8 = 1;
 const SPARE_BYTES: usize = 16 << 10;
 
 /// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
-#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(#[serde(serialize_with = "all_at_once", deserialize_with = "from_bytes")] KeyBytes);
-
-/// Most keys need no allocation. The many that the cache keeps would fragment the allocator's smallest size classes, and
-/// every short-lived allocation in the process would then miss the processor's cache.
-type KeyBytes = SmallVec<[u8; 32]>;
 
 fn from_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<KeyBytes, D::Error> {
     struct Bytes;
@@ -42,21 +38,14 @@ fn from_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<KeyBytes, D:
         }
 
         fn visit_bytes<E>(self, bytes: &[u8]) -> Result<KeyBytes, E> {
-            Ok(KeyBytes::from_slice(bytes))
+            Ok(Key(KeyBytes::from_slice(bytes)).cheap_to_clone().0)
         }
     }
     deserializer.deserialize_bytes(Bytes)
 }
 
-fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
-
-/// By hand, as `SmallVec` clones one byte at a time.
-impl Clone for Key {
-    fn clone(&self) -> Self {
-        Self(KeyBytes::from_slice(&self.0))
-    }
+fn all_at_once<S: Serializer>(bytes: &KeyBytes, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&bytes.contiguous())
 }
 
 impl Key {
@@ -72,21 +61,21 @@ impl Key {
 
     /// Just after all rows that begin with this key.
     pub fn successor(mut self) -> Self {
-        self.0.push(BEYOND);
+        self.0.tail.push(BEYOND);
         self
     }
 
     /// Just before the rows that begin with this key, and then have `value` in an ascending `Int64` column.
     pub fn with_integer(mut self, value: i64) -> Self {
-        self.0.push(VALUE);
-        self.0.extend_from_slice(&(value ^ i64::MIN).to_be_bytes());
+        self.0.tail.push(VALUE);
+        self.0.tail.extend_from_slice(&(value ^ i64::MIN).to_be_bytes());
         self
     }
 
     /// The same place in another partition.
     pub fn in_partition(&self, partition: Partition) -> Self {
-        let mut key = self.clone();
-        match key.0.first_chunk_mut() {
+        let mut key = Self(self.0.copy(0, usize::MAX));
+        match key.0.tail.first_chunk_mut() {
             Some(bytes) => *bytes = partition.to_be_bytes(),
             None => key.restart(partition),
         }
@@ -95,7 +84,7 @@ impl Key {
 
     /// The partition that it lies in.
     pub fn partition(&self) -> Partition {
-        self.0.first_chunk().map_or(0, |bytes| Partition::from_be_bytes(*bytes))
+        self.0.front().first_chunk().map_or(0, |bytes| Partition::from_be_bytes(*bytes))
     }
 
     /// Whether it is just before all rows of its partition.
@@ -105,28 +94,64 @@ impl Key {
 
     /// Whether it lies among the rows that begin with `prefix`, or at either end of them.
     pub(crate) fn begins_with(&self, prefix: &Self) -> bool {
-        self.0.starts_with(&prefix.0)
+        self.0.common_len(&prefix.0) == prefix.len()
     }
 
     /// Whether it would be above `other` if both were in one partition.
     pub(crate) fn is_above_in_any_partition(&self, other: &Self) -> bool {
-        self.0.get(size_of::<Partition>()..) > other.0.get(size_of::<Partition>()..)
+        self.0.contiguous().get(size_of::<Partition>()..) > other.0.contiguous().get(size_of::<Partition>()..)
     }
 
     /// What it takes in memory, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + if self.0.spilled() { self.0.capacity() } else { 0 }
+        size_of::<Self>() + self.0.heap_bytes()
+    }
+
+    /// Its length in bytes.
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The same key. If it is large, its clones share its bytes.
+    pub(super) fn cheap_to_clone(mut self) -> Self {
+        if self.0.tail.len() > SPARE_BYTES {
+            self.0.freeze();
+        }
+        self
+    }
+
+    /// The length of the prefix that it has in common with `other`, or 0 if that is short.
+    pub(crate) fn bytes_worth_sharing(&self, other: &Self) -> usize {
+        let common = if self.len() < MIN_SHARED_BYTES { 0 } else { self.0.common_len(&other.0) };
+        if common < MIN_SHARED_BYTES { 0 } else { common }
+    }
+
+    /// Has a long key share its beginning with the `previous` one of a list, and the rest with the next. Its value stays.
+    pub(crate) fn share_with(&mut self, previous: &Self) {
+        match self.bytes_worth_sharing(previous) {
+            0 => self.0.freeze(),
+            common => *self = previous.spliced(common, &self.suffix(common)),
+        }
+    }
+
+    /// Its bytes from `start` on, which are a place again only once they are [spliced](Self::spliced).
+    pub(crate) fn suffix(&self, start: usize) -> Self {
+        Self(self.0.copy(start, usize::MAX))
+    }
+
+    /// Its first `len` bytes, followed by `suffix`.
+    pub(crate) fn spliced(&self, len: usize, suffix: &Self) -> Self {
+        Self(self.0.spliced(len, &suffix.0))
     }
 
     /// The length of the shortest prefix in which it differs from `other`, and that still names a partition.
     pub(crate) fn bytes_to_tell_from(&self, other: &Self) -> usize {
-        let shared = self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count();
-        (shared + 1).max(size_of::<Partition>())
+        (self.0.common_len(&other.0) + 1).max(size_of::<Partition>())
     }
 
     /// A key of `len` bytes at most that is not above this one.
     pub(crate) fn lower_bound(&self, len: usize) -> Self {
-        Self(KeyBytes::from_slice(&self.0[..len.min(self.0.len())]))
+        Self(self.0.copy(0, len)).cheap_to_clone()
     }
 
     /// A key of `len` bytes at most, two or more, that is above all rows that begin with this one.
@@ -134,65 +159,82 @@ impl Key {
         if self.0.len() < len {
             return self.clone().successor();
         }
-        let raised = self.0[..len].iter().rposition(|&byte| byte < u8::MAX).expect("a partition's byte");
-        let mut bound = self.lower_bound(raised + 1);
-        bound.0[raised] += 1;
-        bound
+        let mut bound = self.0.copy(0, len);
+        let raised = bound.tail.iter().rposition(|&byte| byte < u8::MAX).expect("a partition's byte");
+        bound.tail.truncate(raised + 1);
+        bound.tail[raised] += 1;
+        Self(bound)
     }
 
     /// This key, followed by the first value of one more column.
     pub(crate) fn followed_by(&self, column: &Column) -> Self {
         let mut key = self.clone();
-        key.push(column, 0);
+        key.push(column, 0, usize::MAX);
         key
     }
 
     /// Its value of the first column, if it has one, and that column is of plain rising integers.
     pub(super) fn first_integer(&self, column: &Column) -> Option<i128> {
         let width = column.width.map(encoded_width).filter(|_| column.nulls.is_none() && !column.descending)?;
-        let [VALUE, bytes @ ..] = self.0.get(2..3 + width)? else { return None };
+        let [VALUE, bytes @ ..] = self.0.front().get(2..3 + width)? else { return None };
         Some(integer_of(bytes.iter().copied()))
     }
 
-    pub(super) fn restart(&mut self, partition: Partition) {
-        self.0.clear();
-        self.0.extend_from_slice(&partition.to_be_bytes());
+    /// Makes it the place of a `row` by these `columns`, cut to `max_bytes`, which are two at least.
+    pub(super) fn write(&mut self, partition: Partition, columns: &[Column], row: usize, max_bytes: usize) {
+        self.restart(partition);
+        for column in columns {
+            if self.0.tail.len() >= max_bytes {
+                break;
+            }
+            self.push(column, row, max_bytes);
+        }
+        self.0.tail.truncate(max_bytes);
     }
 
-    pub(super) fn push(&mut self, column: &Column, row: usize) {
+    fn restart(&mut self, partition: Partition) {
+        self.0.clear();
+        self.0.tail.extend_from_slice(&partition.to_be_bytes());
+    }
+
+    /// Appends a value, and of a string only the first `max_bytes`.
+    fn push(&mut self, column: &Column, row: usize, max_bytes: usize) {
+        let bytes = &mut self.0.tail;
         if column.is_null(row) {
-            return self.0.push(if column.nulls_first { NULL_FIRST } else { NULL_LAST });
+            return bytes.push(if column.nulls_first { NULL_FIRST } else { NULL_LAST });
         }
-        self.0.push(VALUE);
-        let start = self.0.len();
+        bytes.push(VALUE);
+        let start = bytes.len();
         if let Some(width) = column.width.map(encoded_width) {
-            self.0.extend_from_slice(&(column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
-            self.0.truncate(start + width);
-            self.0[start] ^= 0x80;
+            bytes.extend_from_slice(&(column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
+            bytes.truncate(start + width);
+            bytes[start] ^= 0x80;
         } else {
             let string = column.values.bytes(row);
+            let string = &string[..string.len().min(max_bytes)];
             // A large value is not rounded up to a power of two, as the ledger charges a block its capacity.
             match string.len() > SPARE_BYTES {
-                true => self.0.reserve_exact(string.len() + SPARE_BYTES),
-                false => self.0.reserve(string.len() + 2),
+                true => bytes.reserve_exact(string.len() + SPARE_BYTES),
+                false => bytes.reserve(string.len() + 2),
             }
             if string.contains(&0) {
                 string.iter().for_each(|&byte| {
-                    self.0.extend_from_slice(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })
+                    bytes.extend_from_slice(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })
                 });
             } else {
-                self.0.extend_from_slice(string);
+                bytes.extend_from_slice(string);
             }
-            self.0.extend([0, 0]);
+            bytes.extend([0, 0]);
         }
         if column.descending {
-            self.0[start..].iter_mut().for_each(|byte| *byte = !*byte);
+            bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
         }
     }
 
     /// The values of its leading columns, which are ascending and have these types, for people to read.
     pub(crate) fn describe<'a>(&self, types: impl Iterator<Item = &'a DataType>) -> String {
-        let mut bytes = self.0.iter().copied().skip(2);
+        let all = self.0.contiguous();
+        let mut bytes = all.iter().copied().skip(2);
         let values = types.map_while(|data_type| match bytes.next()? {
             VALUE => Some(describe_value(&mut bytes, data_type)),
             BEYOND => None,

@@ -7,6 +7,7 @@
 mod column;
 mod digits;
 mod key;
+mod key_bytes;
 mod rows;
 mod sort;
 mod words;

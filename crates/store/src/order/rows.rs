@@ -24,9 +24,14 @@ impl<'a> Columns<'a> {
     }
 
     pub fn key(&self, partition: Partition, row: usize) -> Key {
+        self.key_within(partition, row, usize::MAX)
+    }
+
+    /// The first `max_bytes` of a row's place, two at least. It is below any key of that length just if the row is.
+    pub fn key_within(&self, partition: Partition, row: usize, max_bytes: usize) -> Key {
         let mut key = Key::default();
-        self.write_key(partition, row, &mut key);
-        key
+        key.write(partition, &self.0, row, max_bytes);
+        key.cheap_to_clone()
     }
 
     /// The first of `rows`, which are sorted and of `partition`, that is not below `bound`.
@@ -40,7 +45,7 @@ impl<'a> Columns<'a> {
                 let mut is_below = |row| match first.map(|(column, value)| column.values.integer(row).cmp(&value)) {
                     Some(order) if order.is_ne() => order.is_lt(),
                     _ => {
-                        self.write_key(partition, row, &mut key);
+                        key.write(partition, &self.0, row, bound.len());
                         key < *bound
                     }
                 };
@@ -48,11 +53,6 @@ impl<'a> Columns<'a> {
             }
             _ => rows.start,
         }
-    }
-
-    fn write_key(&self, partition: Partition, row: usize, key: &mut Key) {
-        key.restart(partition);
-        self.0.iter().for_each(|column| key.push(column, row));
     }
 }
 
@@ -82,7 +82,7 @@ impl<'a> Rows<'a> {
 
     /// The same, in place of another key.
     pub(crate) fn write_key(&self, row: usize, key: &mut Key) {
-        self.columns.write_key(self.partitions[row], row, key);
+        key.write(self.partitions[row], &self.columns.0, row, usize::MAX);
     }
 
     /// A number that never falls as rows rise in the first column. Rows that differ there may share one.

@@ -26,6 +26,7 @@ use crate::batch::consolidate::matters;
 use crate::block::Pick;
 use crate::order::{Columns, gallop};
 use crate::read::gap::{Cuts, Gap};
+use crate::read::lookup::WIDE_ROW_BYTES;
 use crate::{Block, Found, Key, Located};
 
 /// About the most bytes that a round unpacks, unless the rows that were asked for take more.
@@ -142,6 +143,7 @@ impl Located {
         let mut picks = Vec::from_iter(self.picks.iter().filter_map(heads));
         if let Some(&by) = self.layout.rest().first().filter(|_| picks.len() > 1 && depth > 0) {
             prune(&mut picks, by, depth as usize, self.key_count);
+            prune_wide(&mut picks, self.layout.rest(), depth as usize);
         }
         self.add_up(&picks, None, true)
     }
@@ -236,6 +238,29 @@ fn prune(picks: &mut Vec<Pick<u32>>, by: SortKey, depth: usize, key_count: usize
         }
         !ranges.is_empty()
     });
+}
+
+/// Leaves out the ranges of wide rows that begin after `depth` different rows of their key. A block has few such rows, too few
+/// for [`prune`], and unpacking them all could take any amount of memory. So they are compared in place, by the whole `order`.
+fn prune_wide(picks: &mut Vec<Pick<u32>>, order: &[SortKey], depth: usize) {
+    let wide = Vec::from_iter(picks.extract_if(.., |pick| pick.block.row_bytes() >= WIDE_ROW_BYTES));
+    let columns = Vec::from_iter(wide.iter().map(|pick| pick.block.columns(order)));
+    let mut ranges = Vec::new();
+    for (index, pick) in wide.iter().enumerate() {
+        ranges.extend(pick.ranges.iter().map(|(key, rows)| (*key, index, rows.clone())));
+    }
+    let compare = |(key, ours, rows): &(u32, usize, Range<u32>), (other, theirs, others): &(u32, usize, Range<u32>)| {
+        key.cmp(other)
+            .then_with(|| columns[*ours].compare(rows.start as usize, &columns[*theirs], others.start as usize))
+    };
+    ranges.sort_by(compare);
+    let mut kept = vec![Vec::new(); wide.len()];
+    for of_key in ranges.chunk_by(|a, b| a.0 == b.0) {
+        let first = of_key.chunk_by(|a, b| compare(a, b).is_eq()).take(depth).flatten();
+        first.for_each(|(key, index, rows)| kept[*index].push((*key, rows.clone())));
+    }
+    let kept = wide.iter().zip(kept).filter(|(_, ranges)| !ranges.is_empty());
+    picks.extend(kept.map(|(pick, ranges)| Pick { block: pick.block.clone(), ranges }));
 }
 
 /// One key's rows in one block. All that were before `rows` cancel, and the key's first live row is before `end`.

@@ -17,7 +17,7 @@ use crate::read::probes::{Probes, Stretch};
 use crate::{Block, Layout, Sorted};
 
 /// Rows of this size are compared before they are unpacked.
-const WIDE_ROW_BYTES: usize = 16 << 10;
+pub(super) const WIDE_ROW_BYTES: usize = 16 << 10;
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
 pub struct Found {

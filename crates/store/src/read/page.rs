@@ -95,6 +95,8 @@ impl Trace {
     /// Where rows are wider than usual it takes fewer: no more bytes than twice that many average rows have.
     pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
         let (store, max_bytes) = (&*store.for_scan(), max_rows.saturating_mul(self.row_bytes()));
+        let shorter = self.end_among_large_rows(range, max_bytes, cut).map(|end| range.start.clone()..end);
+        let range = shorter.as_ref().unwrap_or(range);
         loop {
             let mut page = pin!(self.page_of_rows(store, range, Allowance { rows: max_rows, bytes: max_bytes }, cut));
             let page = match futures::poll!(&mut page) {
@@ -110,6 +112,28 @@ impl Trace {
             }
             max_rows = (max_bytes / (page.bytes() / page.rows())).clamp(1, max_rows / 2);
         }
+    }
+
+    /// Where a page from the start of `range` has `max_bytes` at the latest, if runs have segments of very large rows there.
+    /// Their bounds tell, so no such row is read only to learn that it belongs to a later page.
+    fn end_among_large_rows(&self, range: &Range<Key>, max_bytes: usize, cut: Cut) -> Option<Key> {
+        let is_large = |entry: &&Entry| entry.size.unpacked_bytes > entry.size.rows * LARGE_BLOCK_BYTES as u64;
+        let enough = max_bytes / LARGE_BLOCK_BYTES + 3;
+        let runs = self.runs.iter().filter(|run| run.size.unpacked_bytes > LARGE_BLOCK_BYTES as u64);
+        let mut large =
+            Vec::from_iter(runs.flat_map(|run| run.entries_within(range).iter().take(enough).take_while(is_large)));
+        large.retain(|entry| entry.kept.is_none() && (entry.bounds.start >= range.start || entry.size.rows == 1));
+        large.sort_by_key(|entry| &entry.bounds.start);
+        // The segments before the end must lie wholly within the page, or it might have next to nothing.
+        let (mut bytes, mut reach) = (0, &range.start);
+        large.into_iter().find_map(|Entry { bounds, size, .. }| {
+            let end = if cut == Cut::Anywhere { bounds.start.clone() } else { Key::start_of(bounds.start.partition()) };
+            let is_full = bytes > 0 && bytes + size.unpacked_bytes as usize / 2 > max_bytes;
+            if !is_full {
+                (bytes, reach) = (bytes + size.unpacked_bytes as usize, reach.max(&bounds.end));
+            }
+            (is_full && end >= *reach).then_some(end)
+        })
     }
 
     /// Reads the blocks of all runs in which `range` begins into the memory cache, in two batches. A page visits one run after
@@ -298,7 +322,14 @@ impl Page {
         unpack_to_repack(&self.layout, &self.picks)
     }
 
-    /// The same, of the rows that `keep` chooses, if it does. The others are not sorted, unless it is shared.
+    /// The block that has just its rows, if those are one very large row with all columns. Packing that again would only copy it.
+    pub(crate) fn as_large_block(&self) -> Option<&Block> {
+        let [Pick { block, .. }] = &self.picks[..] else { return None };
+        let has_all_columns = block.size().columns as usize == self.layout.types().len();
+        (block.rows() == 1 && block.bytes().len() > LARGE_BLOCK_BYTES && has_all_columns).then_some(block)
+    }
+
+    /// [`Self::sorted`], of the rows that `keep` chooses, if it does. The others are not sorted, unless it is shared.
     pub fn sorted_where(
         &self,
         wanted: Option<&[usize]>,

@@ -62,7 +62,7 @@ async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows
             Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes, true)
                 .unwrap();
         let (place, _) = segment.append_to(object, &mut bytes);
-        run.push(segment, place);
+        run.push(layout, segment, place, usize::MAX);
     }
     store.disk.write(object, 0, bytes.clone().into()).await;
     store.bucket().put(object, bytes.into()).await.unwrap();

@@ -71,9 +71,14 @@ impl Index {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        let index = postcard::take_from_bytes(bytes).ok().and_then(|((blocks, separators), filter)| {
-            Some(Self { blocks, separators, filter: Filter::from_bytes(filter)? })
-        });
+        let index =
+            postcard::take_from_bytes(bytes).ok().and_then(|((blocks, mut separators), filter): ((_, Vec<Key>), _)| {
+                separators.iter_mut().fold(&Key::default(), |previous, separator| {
+                    separator.share_with(previous);
+                    separator
+                });
+                Some(Self { blocks, separators, filter: Filter::from_bytes(filter)? })
+            });
         let is_sound = |it: &Self| it.len() == it.separators.len() + 1 && it.blocks.is_sorted_by_key(|block| block.end);
         index.filter(is_sound).ok_or_else(|| SqlState::CORRUPT.error("a segment's index is malformed"))
     }

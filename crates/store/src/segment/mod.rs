@@ -35,9 +35,6 @@ pub(crate) struct Segment {
     blocks: Vec<(Block, u32)>,
     index: Option<(Arc<Index>, Vec<u8>)>,
     pub size: Size,
-    /// The places of its first and last rows.
-    pub first: Key,
-    pub last: Key,
     /// Its highest key in any partition, as a place in partition 0.
     pub highest: Option<Key>,
     /// See [`Block::max_sum`].
@@ -81,7 +78,9 @@ impl Segment {
             let end = if sorted.len() - start <= rows.saturating_add(rows / 2) { sorted.len() } else { start + rows };
             if start > 0 {
                 let first = places.key(start);
-                separators.push(first.lower_bound(first.bytes_to_tell_from(&places.key(start - 1))));
+                let mut separator = first.lower_bound(first.bytes_to_tell_from(&places.key(start - 1)));
+                separator.share_with(separators.last().unwrap_or(&Key::default()));
+                separators.push(separator);
             }
             let block = Block::pack(&sorted.slice(start..end)).trimmed();
             (start, sample) = (end, (block.rows(), block.bytes().len()));
@@ -95,6 +94,13 @@ impl Segment {
     /// A segment of one block that is packed already.
     pub fn of_block(layout: &Layout, block: Block) -> Option<Self> {
         Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block.padded(layout)))), None)
+    }
+
+    /// The places of its first and last rows, cut to `max_bytes`.
+    pub fn ends(&self, layout: &Layout, max_bytes: usize) -> [Key; 2] {
+        let (first, last) = (&self.blocks[0].0, &self.blocks[self.blocks.len() - 1].0);
+        [(first, first.span().start, 0), (last, last.span().end - 1, last.rows() - 1)]
+            .map(|(block, partition, row)| block.columns(layout.order()).key_within(partition, row, max_bytes))
     }
 
     /// Its size in an object.
@@ -122,14 +128,11 @@ impl Segment {
     }
 
     fn new(layout: &Layout, blocks: Vec<(Block, u32)>, index: Option<Index>) -> Option<Self> {
-        let ((first, _), (last, _)) = blocks.first().zip(blocks.last())?;
-        let first = first.columns(layout.order()).key(first.span().start, 0);
-        let last = last.columns(layout.order()).key(last.span().end - 1, last.rows() - 1);
         let highest = blocks.iter().filter_map(|(block, _)| block.highest_key(layout)).max();
         let max_sum = blocks.iter().map(|(block, _)| block.max_sum(layout)).max()?;
         let size = blocks.iter().map(|(block, _)| block.size()).sum();
         let index = index.map(|index| (index.encode(), index)).map(|(encoded, index)| (Arc::new(index), encoded));
-        Some(Self { blocks, index, size, first, last, highest, max_sum })
+        Some(Self { blocks, index, size, highest, max_sum })
     }
 }
 

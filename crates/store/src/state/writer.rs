@@ -4,15 +4,21 @@
 //! All workers get the same shares of the same changes, so their merges fall due in the same second. Lest they fill the
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker. Nor does a
 //! backfill begin one then, if the two would share a link.
+//!
+//! The flush, each lane of merges and each shard of a bulk shuffle has a writer. Ordinary pages are small, and only as many are
+//! packed at once as there are threads. A page of very wide rows has no such bound, so those take turns within
+//! [`Holder::Writers`]. Only a flush never waits: it frees memory, and commits wait for it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
+use seamline_core::memory::{self, Holder, Queue, Turn};
 use seamline_core::plan::SortKey;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::sync::watch;
@@ -27,6 +33,10 @@ use crate::trace::run::{Hold, Run};
 use crate::{Cut, Key, Layout, Page, Pool, Store, Trace, joined, retry};
 
 const UPLOADS_AT_ONCE: usize = 4;
+/// The copies of a page while it is written: as it was read, unpacked, packed, and in its object.
+const COPIES_PER_PAGE: usize = 4;
+/// How long other writers wait for a large page, which may itself be waiting for fuel or for the bucket.
+const LARGE_PAGE_LEASE: Duration = Duration::from_secs(1);
 /// Rows that agree in this many bytes of their keys are *alike*, and are kept in one segment if they are few.
 const ALIKE_BYTES: usize = 512;
 /// How many times as large a segment may be for that.
@@ -70,6 +80,7 @@ pub(super) struct Objects {
     /// From a checkpoint until its manifest is stored.
     pub is_committing: watch::Sender<bool>,
     pub fuel: Arc<Fuel>,
+    large_pages: Queue,
     names: Mutex<Names>,
     /// The objects of runs that have been stored since the last checkpoint.
     pub stored: Arc<Mutex<Vec<ObjectName>>>,
@@ -96,6 +107,7 @@ impl Objects {
             sizes,
             is_committing: watch::Sender::new(false),
             fuel: Arc::new(Fuel::new(sizes.slice_bytes, background.clone())),
+            large_pages: Queue::new(Holder::Writers.share(memory::limit()), LARGE_PAGE_LEASE),
             names: Mutex::new(Names { next, holds: Vec::new() }),
             stored: Arc::default(),
         }
@@ -160,7 +172,9 @@ struct Merging {
     index: usize,
     is_last: bool,
     bytes: usize,
-    is_vital: bool,
+    layout: Arc<Layout>,
+    /// The length of the longer of its ends, which part its rows from all others.
+    distinct_bytes: usize,
     task: BoxFuture<'static, Result<Option<Segment>>>,
 }
 
@@ -173,34 +187,44 @@ impl Writer<'_> {
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let pool = Pool::current();
         let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
+        let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
+        let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
         for (index, Input { trace, mut range, is_probed }) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
             let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
             if let Some(block) = lone {
                 let segment = Segment::of_block(&trace.layout, block.clone());
-                segment.into_iter().for_each(|segment| self.append(segment, &mut runs[index], is_vital));
+                segment.into_iter().for_each(|segment| self.append(&trace.layout, segment, &mut runs[index], 0));
                 runs[index].last_row = None;
                 self.close_object_if_full(is_vital).await?;
                 continue;
             }
             while !range.is_empty() {
+                // It is taken before the page is read, where the average row shows that it will be needed.
+                let mut turn = Turn::default();
+                if is_large(0, trace.row_bytes()) {
+                    self.take_turn(&mut turn, trace.row_bytes()).await;
+                }
                 let page = Arc::new(retry(|| segment_page(store, &trace, &range, segment_rows)).await?);
                 range.start = page.end.clone();
-                let (layout, bytes, row_bytes) =
-                    (trace.layout.clone(), page.bytes(), page.bytes() / page.rows().max(1));
-                let merge = move || Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed);
+                let (layout, bytes) = (trace.layout.clone(), page.bytes());
+                let distinct_bytes = page.start.len().max(page.end.len());
+                let is_large = is_large(bytes, bytes / page.rows().max(1));
+                if is_large {
+                    self.take_turn(&mut turn, bytes).await;
+                }
+                let merge = move || match page.as_large_block() {
+                    Some(block) => Segment::of_block(&layout, block.clone()),
+                    None => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
+                };
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
-                let task = pool.run(merge);
-                merging.push_back(Merging { index, is_last: range.is_empty(), bytes, is_vital, task });
-                // A page of one row may be far larger than a segment should be. Packing it takes several times as much
-                // again, with the places of its first and last rows, so the next is not even read meanwhile.
-                let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
-                // Each shard of a bulk shuffle has a writer, and so has each lane of merges.
+                let (task, layout) = (pool.run(merge), trace.layout.clone());
+                merging.push_back(Merging { index, is_last: range.is_empty(), bytes, layout, distinct_bytes, task });
                 let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
-                let is_large = bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
+                // A large page is finished within its turn, so the next is not even read meanwhile.
                 let max_bytes = if is_large { 0 } else { 2 * most * segment_bytes };
                 while merging.len() >= most || merging.iter().map(|it| it.bytes).sum::<usize>() > max_bytes {
                     self.append_next(&mut merging, &mut runs).await?;
@@ -230,14 +254,22 @@ impl Writer<'_> {
         self.wait_for_uploads(0).await
     }
 
-    async fn append_next(&mut self, merging: &mut VecDeque<Merging>, runs: &mut [Run]) -> Result<()> {
-        let Merging { index, is_last, is_vital, task, .. } = merging.pop_front().expect("a page being merged");
-        if let Some(merged) = task.await? {
-            self.append(merged, &mut runs[index], is_vital);
+    /// Waits until `turn` covers the writing of a large page of so many `bytes`.
+    async fn take_turn(&self, turn: &mut Turn, bytes: usize) {
+        if self.errand != Errand::Flush {
+            self.objects.large_pages.grow(turn, COPIES_PER_PAGE * bytes).await;
         }
-        // It is as large as a row, and one writer may write thousands of runs.
+    }
+
+    async fn append_next(&mut self, merging: &mut VecDeque<Merging>, runs: &mut [Run]) -> Result<()> {
+        let Merging { index, is_last, layout, distinct_bytes, task, .. } =
+            merging.pop_front().expect("a page being merged");
+        if let Some(merged) = task.await? {
+            self.append(&layout, merged, &mut runs[index], distinct_bytes);
+        }
+        // It may be as large as a row, and one writer may write thousands of runs.
         runs[index].last_row.take_if(|_| is_last);
-        self.close_object_if_full(is_vital).await
+        self.close_object_if_full(layout.is_vital()).await
     }
 
     async fn close_object_if_full(&mut self, is_vital: bool) -> Result<()> {
@@ -246,8 +278,8 @@ impl Writer<'_> {
         if is_full { self.close_object(is_vital).await } else { Ok(()) }
     }
 
-    fn append(&mut self, segment: Segment, run: &mut Run, is_vital: bool) {
-        let open = &mut self.open[usize::from(is_vital)];
+    fn append(&mut self, layout: &Layout, segment: Segment, run: &mut Run, distinct_bytes: usize) {
+        let open = &mut self.open[usize::from(layout.is_vital())];
         let (object, bytes) = open.get_or_insert_with(|| (self.objects.next_name(), format::header(format::OBJECT)));
         // An object that grew by doubling would touch twice its size in fresh pages.
         let (size, object_bytes) = (segment.stored_bytes(), self.objects.sizes.object_bytes);
@@ -259,7 +291,7 @@ impl Writer<'_> {
         let (stored, parts) = segment.append_to(**object, bytes);
         parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
         self.lengths.insert(**object, bytes.len() as u64);
-        run.push(segment, stored);
+        run.push(layout, segment, stored, distinct_bytes);
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
         }
@@ -327,8 +359,12 @@ async fn segment_page(store: &Store, trace: &Trace, range: &Range<Key>, rows: us
     } else if alike.start > range.start {
         page.end_at(alike.start);
         return Ok(page);
+    } else if range.start.len() > ALIKE_BYTES {
+        // They have been cut already, and further bounds share the beginning of that one.
+        return Ok(page);
     }
     let all = range.start.clone()..alike.end.min(range.end.clone());
-    let longer = trace.page(store, &all, ALIKE_GROWTH * rows.max(trace.runs.len()), Cut::Anywhere).await?;
+    let runs_with_versions = trace.runs.iter().filter(|run| run.size.retractions > 0).count();
+    let longer = trace.page(store, &all, ALIKE_GROWTH * rows.max(runs_with_versions + 1), Cut::Anywhere).await?;
     Ok(if longer.end == all.end { longer } else { page })
 }

@@ -21,6 +21,7 @@ pub(crate) type Hold = Arc<ObjectName>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Run {
+    #[serde(with = "super::front_coding")]
     pub entries: Vec<Entry>,
     /// After partitions have moved, this is an estimate.
     pub size: Size,
@@ -41,7 +42,7 @@ pub(crate) struct Run {
     /// See [`Self::unheld`].
     #[serde(skip)]
     pub unheld: OnceLock<Arc<Run>>,
-    /// While it is being written, the place of its last row.
+    /// While it is being written, as much of the place of its last row as tells it from the next.
     #[serde(skip)]
     pub last_row: Option<Key>,
 }
@@ -101,6 +102,9 @@ pub(crate) struct Entry {
     pub kept: Option<BTreeSet<Partition>>,
     /// Whether its rows count with the opposite of their stored weights. Only a backlog has such segments.
     pub is_negated: bool,
+    /// The leading bytes that [its stored form](super::front_coding) leaves out of each bound. In memory there are none.
+    #[serde(default)]
+    pub elided: (usize, usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +114,10 @@ pub(crate) enum Place {
 }
 
 impl Entry {
+    fn new(bounds: Range<Key>, place: Place, size: Size) -> Self {
+        Self { bounds, place, size, kept: None, is_negated: false, elided: (0, 0) }
+    }
+
     /// One of its blocks, as a reader of `layout` is to see it.
     #[inline]
     pub fn view(&self, layout: &Layout, block: Block) -> Block {
@@ -149,20 +157,25 @@ impl Run {
     pub fn in_memory(block: Block) -> Self {
         let (size, partitions) = (block.size(), block.span());
         let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
-        let entry = Entry { bounds, place: Place::Memory(block), size, kept: None, is_negated: false };
+        let entry = Entry::new(bounds, Place::Memory(block), size);
         Self { entries: vec![entry], size, ..Self::default() }
     }
 
     /// Adds a segment, which has been `stored`.
     ///
     /// Bounds are in every manifest, so they are cut short; but never so short that they fail to tell two neighbours apart.
-    pub fn push(&mut self, Segment { size, first, last, highest, max_sum, .. }: Segment, stored: Stored) {
+    /// The first `distinct_bytes` of its rows' places must be enough for that, on either side.
+    pub fn push(&mut self, layout: &Layout, segment: Segment, stored: Stored, distinct_bytes: usize) {
+        let [first, last] = segment.ends(layout, distinct_bytes.max(MIN_BOUND_BYTES));
+        let Segment { size, highest, max_sum, .. } = segment;
         let mut bounds = first.lower_bound(MIN_BOUND_BYTES)..last.upper_bound(MIN_BOUND_BYTES);
         if let Some((before, its_last)) = self.entries.last_mut().zip(self.last_row.as_ref()) {
             let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
             (before.bounds.end, bounds.start) = (its_last.upper_bound(len), first.lower_bound(len));
+            before.bounds.end.share_with(&before.bounds.start);
+            bounds.start.share_with(&before.bounds.end);
         }
-        self.entries.push(Entry { bounds, place: Place::Stored(stored), size, kept: None, is_negated: false });
+        self.entries.push(Entry::new(bounds, Place::Stored(stored), size));
         self.size += size;
         self.highest = self.highest.take().max(highest);
         self.max_sum = self.max_sum.max(max_sum);

@@ -19,6 +19,8 @@ use crate::{Bucket, Layout, Trace};
 
 /// The most segments of a run that is spelt out in a delta.
 const FEW_SEGMENTS: usize = 8;
+/// The longest bound of such a run, in bytes.
+const SHORT_BOUND_BYTES: usize = 4 << 10;
 /// How many times as large as a delta those above it may be together.
 const FAN_OUT: u64 = 4;
 /// The bytes that few runs exceed in a delta, with their share of the layouts.
@@ -62,7 +64,10 @@ impl ManifestWriter {
     /// Appends `manifest` to the `bytes` of an `object`, which must have been named after all that the manifest names.
     pub fn write(&mut self, manifest: &Manifest, object: &Hold, bytes: &mut Vec<u8>) -> Extent {
         let runs = || manifest.all_traces().flat_map(|(_, trace)| &trace.runs);
-        let unlisted = Vec::from_iter(runs().filter(|it| it.entries.len() > FEW_SEGMENTS && it.listed.get().is_none()));
+        let is_long = |run: &Run| {
+            run.entries.len() > FEW_SEGMENTS || run.entries.iter().any(|it| it.bounds.start.len() > SHORT_BOUND_BYTES)
+        };
+        let unlisted = Vec::from_iter(runs().filter(|it| is_long(it) && it.listed.get().is_none()));
         if !unlisted.is_empty() {
             let listing = Bucket::append_document(**object, bytes, &unlisted);
             for (index, run) in unlisted.iter().enumerate() {
