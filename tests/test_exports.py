@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from harness import in_background, known_issue, refused, shows_bug, until
+from harness import in_background, refused, until
 from harness.bucket import Bucket
 from harness.producer import churn
 from shop import orders
@@ -119,11 +119,10 @@ def test_nothing_is_replaced_or_written_outside_the_external_places(cluster, fol
     assert list(outside.iterdir()) == [] and pq.read_table(folder / "a").to_pylist() == [{"n": 1}]
 
 
-@known_issue("a query of wide computed values runs out of memory if its client pauses", strict=False)
 def test_a_client_may_pause_while_it_reads_wide_computed_values(launch):
     cluster, wide = launch(workers=1, memory="128MiB"), " || ".join(f"md5((n + {n})::text)" for n in range(16))
     statement = f"COPY (SELECT n, {wide} FROM generate_series(1, 300000) n) TO STDOUT"
-    with shows_bug("53200"), cluster.connect() as connection, connection.cursor().copy(statement) as copy:
+    with cluster.connect() as connection, connection.cursor().copy(statement) as copy:
         time.sleep(3)
         assert sum(1 for _ in copy) == 300_000
 

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::{ColumnarValue, Expr, Volatility, create_udf};
+use datafusion::logical_expr::Expr;
 use parking_lot::Mutex;
 use seamline_core::Result;
 use seamline_core::memory::Reservation;
 
-use super::external;
+use super::functions::inspected;
 use crate::error::OUT_OF_MEMORY;
 use crate::value::Type;
 
@@ -95,11 +95,7 @@ impl BatchSize {
             return value;
         }
         let (size, seen) = (self.clone(), Mutex::default());
-        let measure = move |arguments: &[ColumnarValue]| {
-            size.measure(&arguments[0].to_array(1)?, usage, &mut seen.lock()).map_err(external)?;
-            Ok(arguments[0].clone())
-        };
-        create_udf("gauge", vec![ty.clone()], ty, Volatility::Volatile, Arc::new(measure)).call(vec![value])
+        inspected(value, ty, move |values| size.measure(values, usage, &mut seen.lock()))
     }
 
     fn measure(&self, values: &dyn Array, usage: Use, seen: &mut Seen) -> Result<()> {

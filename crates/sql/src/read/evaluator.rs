@@ -1,6 +1,6 @@
 //! Expressions within a read: they stop when the read is dropped, or when its account has no memory for them.
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef};
 use arrow::compute::concat;
 use seamline_core::cancel::{Cancel, CancelOnDrop};
 use seamline_core::memory::{Reservation, metered};
@@ -33,7 +33,10 @@ impl Evaluator {
         if self.scalar.as_var().is_some() {
             return self.scalar.evaluate(columns, rows);
         }
-        self.cancel.call(|| self.in_parts(columns, rows))?
+        let mut values = self.cancel.call(|| self.in_parts(columns, rows))??;
+        // A buffer that has grown by doubling is charged its capacity, for as long as its batch waits for the client.
+        values.shrink_to_fit();
+        Ok(values)
     }
 
     /// A batch whose intermediate values are too large together is evaluated in halves.

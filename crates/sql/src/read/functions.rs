@@ -12,7 +12,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, ColumnarValue, PartitionEvaluator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Accumulator, AggregateUDF, ColumnarValue, Expr, PartitionEvaluator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, Volatility, WindowUDF, WindowUDFImpl, create_udaf, create_udf,
 };
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -160,6 +160,19 @@ impl PartitionEvaluator for OfPartition {
         let arguments = [&[values[0].clone(), Arc::new(peers)], own].concat();
         metered(|| self.function.apply(self.frame, Rows(&arguments, self.ty))).flatten().map_err(external)
     }
+}
+
+/// `value`, which has this type, with each batch of it shown to `inspect` on its way.
+pub fn inspected(
+    value: Expr,
+    ty: DataType,
+    inspect: impl Fn(&ArrayRef) -> seamline_core::Result<()> + Send + Sync + 'static,
+) -> Expr {
+    let pass = move |arguments: &[ColumnarValue]| {
+        inspect(&arguments[0].to_array(1)?).map_err(external)?;
+        Ok(arguments[0].clone())
+    };
+    create_udf("inspected", vec![ty.clone()], ty, Volatility::Volatile, Arc::new(pass)).call(vec![value])
 }
 
 /// Our arrays of this type as Arrow's lists. NULL has no elements.

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
 use super::batch_size::{BatchSize, Use};
+use super::copies::Copies;
 use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window, covers};
@@ -156,12 +157,18 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, size: &Arc<BatchSize>) -> R
             // DataFusion takes the float -0 for 0.
             let stored = |key: &Scalar| if key.ty.is_float() { value(&key.to_rank()) } else { computed(key) };
             let stored = keys.iter().map(|(var, key)| stored(key).alias(name(var.id))).collect();
-            let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
+            let is_whole = |call: &Aggregate| keys.is_empty() && call.function == Fold::Concatenate && !call.distinct;
+            let whole = aggregates.iter().filter(|(_, call)| is_whole(call));
+            let copies = BTreeMap::from_iter(whole.map(|(var, _)| (var.id, Copies::default())));
+            let aggregates =
+                aggregates.iter().map(|(var, call)| aggregate(call, copies.get(&var.id)).alias(name(var.id))).collect();
             let groups = LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), stored, aggregates)?);
             let shown = |var: Var| match var.ty.is_float() && keys.iter().any(|key| key.0 == var) {
                 true => value(&Scalar::from(Var { ty: Type::BigInt, ..var }).ranked_float(var.ty)),
                 false => cast(column(var.id), var.ty.data_type()),
             };
+            let shown =
+                |var: Var| copies.get(&var.id).map_or_else(|| shown(var), |it| it.clone().releasing(shown(var)));
             project(groups, rel.columns().into_iter().map(|var| (var, shown(var))))
         }
         Rel::Join { left, right, kind, keys, tests, .. } => {
@@ -235,8 +242,11 @@ fn fold(function: Fold, arguments: &[Scalar]) -> (Arc<AggregateUDF>, Vec<Expr>) 
     }
 }
 
-fn aggregate(call: &Aggregate) -> Expr {
-    let (function, arguments) = fold(call.function, &call.arguments);
+fn aggregate(call: &Aggregate, copies: Option<&Copies>) -> Expr {
+    let (function, mut arguments) = fold(call.function, &call.arguments);
+    if let Some(copies) = copies {
+        arguments[0] = copies.clone().reserving(arguments[0].clone());
+    }
     Expr::AggregateFunction(AggregateFunction::new_udf(
         function,
         arguments,

@@ -5,6 +5,7 @@
 //! make it open a file, but for those that it spills to.
 
 mod batch_size;
+mod copies;
 mod effort;
 mod evaluator;
 mod functions;
