@@ -5,13 +5,14 @@ import signal
 
 import pytest
 
-from harness import in_background, known_issue, patiently, refused, shows_bug
+from harness import in_background, patiently, refused, until
 from harness.memory import within_memory
 
 MEMORY_MIB = 512
 COLUMNS = ", ".join(f"c{index} int" for index in range(1500))
 DEFAULTS = ", ".join(f"ADD c{index} text DEFAULT repeat('x', 60000)" for index in range(80))
 VALUES = ", ".join(map(str, range(5000)))
+OF_9_MB = "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1 FROM t WHERE s = repeat('x', 9000000)"
 
 #: Statements that each add much to the catalog, by their number.
 LARGE = {
@@ -63,15 +64,42 @@ def test_a_definition_that_is_too_large_by_itself_is_refused_also_in_a_block(clu
     assert cluster.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") == [("t",)]
 
 
-@known_issue("the catalog's limit goes by the workers that are connected, and so doesn't protect a smaller one that is down")
 def test_the_catalog_stays_small_enough_for_a_worker_that_is_down(launch):
     cluster = launch(workers=2, memory="1GiB")
     cluster.sql("CREATE TABLE t (s text)")
     cluster.restart(small := cluster.workers[1].name, memory="256MiB")
     cluster.stop(cluster.node(small), signal.SIGKILL)
     patiently(cluster.sql, "FLUSH")
-    with shows_bug(), refused("54000"):
+    with refused("54000"):
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT 1 FROM t WHERE s = repeat('x', 17000000)")
+
+
+def test_a_new_leader_knows_of_a_small_worker_that_is_down_until_that_is_replaced(launch):
+    cluster = launch(workers=1, memory="1GiB")
+    cluster.sql("CREATE TABLE t (s text)")
+    small = cluster.start_newcomer("small", memory="128MiB")
+    until(lambda: "small" in patiently(cluster.shares), "the small worker has partitions")
+    small.process.kill()
+    small.process.wait()
+    patiently(cluster.pass_commits, 2)
+    cluster.restart(cluster.leader().name)
+    patiently(cluster.sql, "FLUSH")
+    with refused("54000", "even one that is down"):
+        cluster.sql(OF_9_MB)
+    cluster.start_newcomer("large", memory="1GiB")
+    until(lambda: "large" in patiently(cluster.shares), "its replacement has partitions")
+    patiently(cluster.sql, OF_9_MB)
+
+
+def test_a_small_worker_that_has_been_drained_limits_the_catalog_no_more(launch):
+    cluster = launch(workers=1, memory="1GiB")
+    cluster.sql("CREATE TABLE t (s text)")
+    small = cluster.start_newcomer("small", memory="128MiB")
+    until(lambda: "small" in patiently(cluster.shares), "the small worker has partitions")
+    small.process.terminate()
+    small.process.wait()
+    until(lambda: not patiently(cluster.sql, "SELECT 1 FROM seamline.nodes WHERE name = 'small'"), "it has left")
+    patiently(cluster.sql, OF_9_MB)
 
 
 def test_one_statement_can_add_as_many_columns_as_a_table_may_have(cluster):

@@ -311,7 +311,6 @@ def test_a_crowd_of_large_writes_and_reads_never_passes_the_memory(launch):
         assert peak[0] <= 768
 
 
-@known_issue("A view that a small worker has failed stays failed once that worker is gone")
 def test_a_small_worker_fails_no_ready_view_for_good():
     with Cluster(workers=1) as cluster:
         cluster.memory_watch.excesses = list
@@ -325,8 +324,8 @@ def test_a_small_worker_fails_no_ready_view_for_good():
         small.process.terminate()
         small.process.wait()
         patiently(cluster.pass_commits, 20)
-        with shows_bug():
-            assert cluster.view("v").state != "failed"
+        assert cluster.view("v").state != "failed"
+        cluster.await_ready("v")
         assert cluster.value("SELECT count(*) FROM v") == 79996
 
 

@@ -194,6 +194,7 @@ mod tests {
             trailing: Default::default(),
             once_readable: Default::default(),
             largest_workers: Default::default(),
+            smallest_workers: None,
         };
         let (wanted, too_new) = (names("1-1-0 2-0-1 2-0-4 2-c-15 2-c-20"), names("2-0-5 2-c-31 3-0-0"));
         let useless = names("1-1-99 1-c-40 2-0-0 2-c-10");

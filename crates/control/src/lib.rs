@@ -20,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use seamline_core::clock::Uptime;
 use seamline_core::{
     Catalog, Commit, Epoch, Extent, Generation, LargestWorkers, Lineage, Member, ObjectName, Ownership, RelationId,
-    RowsScanned, Trailing,
+    RowsScanned, SmallestWorkers, Trailing,
 };
 
 pub use catalog::commands::try_out;
@@ -155,6 +155,7 @@ pub struct Proposal {
     pub trailing: Trailing,
     once_readable: BTreeSet<RelationId>,
     largest_workers: LargestWorkers,
+    smallest_workers: Option<SmallestWorkers>,
     holdings: Holdings,
 }
 
@@ -167,7 +168,7 @@ impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, scanned, trailing, holdings, .. } = self;
-        let Self { barrier_at, uptime, confirmed_time, once_readable, largest_workers, .. } = self;
+        let Self { barrier_at, uptime, confirmed_time, once_readable, largest_workers, smallest_workers, .. } = self;
         let commit = Commit {
             generation,
             epoch,
@@ -182,6 +183,7 @@ impl Proposal {
             trailing,
             once_readable,
             largest_workers,
+            smallest_workers,
         };
         (commit, holdings)
     }

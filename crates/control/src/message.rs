@@ -7,7 +7,7 @@ use std::time::Duration;
 use seamline_core::cluster::{Command, Lag, Outcome, Status};
 use seamline_core::{
     Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Incarnation, LargestWorkers, ObjectName,
-    Ownership, Pace, Partition, PeerAddress, RelationId, Result, Upload,
+    Ownership, Pace, Partition, PeerAddress, RelationId, Result, SmallestWorkers, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -284,6 +284,10 @@ pub struct Start {
     pub suspects_damage: bool,
     /// It need not be a member.
     pub largest_workers: LargestWorkers,
+    /// See [`Commit::smallest_workers`].
+    pub smallest_workers: Option<SmallestWorkers>,
+    /// The `--memory` of its smallest member.
+    pub least_memory_bytes: u64,
     /// What earlier generations have learned.
     pub pace: Pace,
 }

@@ -198,6 +198,35 @@ impl LargestWorkers {
     }
 }
 
+/// The workers with the least `--memory`, which the catalog must fit. One that is lost counts while it is away, until it is back,
+/// or until the members together have as much memory as they had with it, which is taken for its replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SmallestWorkers {
+    /// Their names.
+    pub names: BTreeSet<String>,
+    /// The `--memory` of each.
+    pub memory_bytes: u64,
+    /// That of all members together, when one of them was last among those.
+    total_bytes: u64,
+}
+
+impl SmallestWorkers {
+    /// The smallest in a generation of these `members`, if they were the `last` before. One that is no member and yet
+    /// `is_connected` has not been lost: it is draining, say.
+    pub fn among(members: &BTreeMap<&str, u64>, is_connected: impl Fn(&str) -> bool, last: Option<&Self>) -> Self {
+        let memory_bytes = members.values().copied().min().unwrap_or(u64::MAX);
+        let total_bytes = members.values().copied().fold(0, u64::saturating_add);
+        if let Some(last) = last.filter(|last| last.memory_bytes < memory_bytes && last.total_bytes > total_bytes) {
+            let lost = BTreeSet::from_iter(last.names.iter().filter(|name| !is_connected(name)).cloned());
+            if !lost.is_empty() {
+                return Self { names: lost, ..*last };
+            }
+        }
+        let smallest = members.iter().filter(|(_, bytes)| **bytes == memory_bytes);
+        Self { names: smallest.map(|(name, _)| name.to_string()).collect(), memory_bytes, total_bytes }
+    }
+}
+
 /// How far a backfill has come through its upstream rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowsScanned {
@@ -236,6 +265,8 @@ pub struct Commit {
     pub once_readable: BTreeSet<RelationId>,
     /// As of that generation.
     pub largest_workers: LargestWorkers,
+    /// As of that generation. Formats before 29 have none.
+    pub smallest_workers: Option<SmallestWorkers>,
 }
 
 /// The views that *trail* at one commit: they are ready, but are kept up to date in the background, because an epoch

@@ -53,7 +53,8 @@ pub use barrier::{
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{
-    Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload,
+    Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, SmallestWorkers, Trailing,
+    Upload,
 };
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};

@@ -143,7 +143,7 @@ async fn step_at(host: &Host, step: Step, remote: Option<Remote>) -> Result<Step
         match caller.call(&address, Request(Ask::Step(step.with_replicas()))).await.map(|response| response.0) {
             Ok(Reply::Stepped(stepped)) => Some(Ok(Stepped { scanner: Some(name), ..stepped })),
             Ok(_) => Some(Err(SqlState::INTERNAL.error("the wrong reply to a step"))),
-            Err(error) if error.state == SqlState::REFUSED => Some(Err(error)),
+            // That goes for a refusal too, as the scanner may have less memory.
             Err(error) => {
                 tracing::warn!(%address, %error, "a scan failed there, and is run here instead");
                 None

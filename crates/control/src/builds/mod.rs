@@ -82,6 +82,13 @@ fn fail_or_requeue(
     states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
 }
 
+/// Queues the views that were readable until a worker refused their work, once every member has more memory than the smallest
+/// had then. A worker's limits follow its memory, so a small one fails no view for good.
+fn retry_with_more_memory(catalog: &Catalog, least_memory_bytes: u64) -> impl Iterator<Item = Definition> {
+    let may_fit = move |view: &View| view.refused_with_bytes.is_some_and(|bytes| bytes.get() < least_memory_bytes);
+    catalog.views().filter(move |(_, view)| may_fit(view)).map(|(id, _)| Definition::SetState(id, ViewState::Queued))
+}
+
 /// The cluster's condition when all workers have run an epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Conditions {
@@ -102,6 +109,8 @@ pub(crate) struct Conditions {
     pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
     pub(crate) counts: bool,
+    /// The `--memory` of the smallest member.
+    pub(crate) least_memory_bytes: u64,
 }
 
 /// What is to happen to views at the next barrier.
@@ -192,6 +201,7 @@ impl Builds {
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut refusals = Vec::new();
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -254,6 +264,10 @@ impl Builds {
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
             if let Some(error) = hopeless.or(build.wait.refusal(is_new, !is_ready)) {
                 build.wait = Wait::default();
+                let is_workers = error.state == SqlState::REFUSED && parts.iter().any(|part| part.hopeless.is_some());
+                if is_workers && !is_new && catalog.get(id).is_some_and(|view| view.is_named()) {
+                    refusals.push(Definition::NoteRefusal(id, conditions.least_memory_bytes));
+                }
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if build.wait.has_outlasted_its_backlog() {
                 build.wait = Wait::default();
@@ -284,10 +298,12 @@ impl Builds {
             }
         }
         steps.definitions.extend(self.retry(conditions.now, catalog));
+        steps.definitions.extend(retry_with_more_memory(catalog, conditions.least_memory_bytes));
         if !stuck.is_empty() || !outdated.is_empty() {
             let mut after = catalog.clone();
             steps.definitions.iter().for_each(|definition| after.apply(definition));
             steps.definitions.extend(fail_or_requeue(&after, &stuck, outdated));
+            steps.definitions.extend(refusals);
         }
         steps
     }

@@ -91,7 +91,8 @@ fn owned_bytes(catalog: &Catalog, counts: fn(&str) -> bool) -> BTreeMap<Principa
 
 pub(super) fn too_large(what: &str, limit: usize, advice: &str) -> Error {
     SqlState::LIMIT_EXCEEDED.error(format!(
-        "{what} would take more than the {} MiB that all definitions may have with this --memory; {advice}",
+        "{what} would take more than the {} MiB that all definitions may have with the --memory of the smallest worker, \
+         even one that is down; {advice}",
         limit >> 20
     ))
 }

@@ -587,6 +587,7 @@ impl LiveGeneration {
             data_epoch_took,
             keeps_reserve,
             counts,
+            least_memory_bytes: self.terms.least_memory_bytes,
         };
         // A generation's first data epoch has a backlog, and so would be no fair trial.
         let begin_trial = |entrants: &[Entrant]| {
@@ -659,6 +660,7 @@ impl LiveGeneration {
             trailing,
             once_readable,
             largest_workers: self.terms.largest_workers.clone(),
+            smallest_workers: self.terms.smallest_workers.clone(),
             holdings: Holdings(uploads),
         }))
     }

@@ -126,7 +126,7 @@ impl Leader {
         catalog: Catalog,
     ) -> Self {
         Self {
-            roster: Roster::new(commit.is_some()),
+            roster: Roster::new(commit.as_ref()),
             placer: Placer::new(settings.second_homes),
             me,
             settings,
@@ -390,7 +390,10 @@ impl Leader {
                 self.roster.begin_checks(now, out);
                 self.change_members(now, &self.roster.candidates(), out);
             }
-            ToLeader::Drain => node.draining = true,
+            ToLeader::Drain => {
+                node.draining = true;
+                self.roster.note_smallest();
+            }
             ToLeader::Warmed(ticket, warmth) => {
                 self.handover.warmed(link, ticket, warmth);
                 self.change_members(now, &self.roster.candidates(), out);
@@ -494,6 +497,7 @@ impl Leader {
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
         let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0))).collect();
         let largest_workers = LargestWorkers::among(&sizes, self.commit.as_ref().map(|it| &it.largest_workers));
+        let least_memory_bytes = nodes.clone().filter_map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         let members = (&self.roster.names(&links)[..], &ownership);
         self.rebalance_at = (!self.placer.is_balanced(members)).then(|| now + self.settings.rebalance_after);
@@ -508,6 +512,8 @@ impl Leader {
             skipped_epochs,
             suspects_damage,
             largest_workers,
+            smallest_workers: self.roster.smallest.clone(),
+            least_memory_bytes,
             pace: self.pace.clone(),
         };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));

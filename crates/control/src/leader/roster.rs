@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Epoch, Generation, Incarnation, PeerAddress, Scanner};
+use seamline_core::{Commit, Epoch, Generation, Incarnation, PeerAddress, Scanner, SmallestWorkers};
 
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
@@ -43,6 +43,8 @@ impl Node {
 
 pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
+    /// The smallest workers, connected or lost. Those that are only for backfills may go for good at any time, and aren't among them.
+    pub(crate) smallest: Option<SmallestWorkers>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
     /// From when on the workers that followed an earlier leader have had time to report their reads.
@@ -52,15 +54,16 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    /// If the cluster `has_commits`, workers may be reading any of them. Not all such workers are members, so a new leader can't tell
+    /// If the cluster has a `last` commit, workers may be reading any. Not all such workers are members, so a new leader can't tell
     /// when it has heard from the last.
-    pub(crate) fn new(has_commits: bool) -> Self {
+    pub(crate) fn new(last: Option<&Commit>) -> Self {
         Self {
+            smallest: last.and_then(|commit| commit.smallest_workers.clone()),
             nodes: BTreeMap::new(),
             health: Health::new(),
             reachability: Reachability::default(),
             absent: BTreeMap::new(),
-            readers_known_at: if has_commits { ABSENCE } else { Duration::ZERO },
+            readers_known_at: if last.is_some() { ABSENCE } else { Duration::ZERO },
         }
     }
 
@@ -92,6 +95,7 @@ impl Roster {
             left_out: None,
         };
         self.nodes.insert(link, node);
+        self.note_smallest();
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
@@ -233,9 +237,17 @@ impl Roster {
         self.nodes.iter().filter_map(scanner).collect()
     }
 
-    /// The `--memory` of the smallest worker.
+    /// The `--memory` of the smallest worker, even if that is down.
     pub(crate) fn least_memory_bytes(&self) -> u64 {
-        self.nodes.values().filter_map(|node| node.introduction.memory_bytes).min().unwrap_or(u64::MAX)
+        let connected = self.nodes.values().filter_map(|node| node.introduction.memory_bytes);
+        connected.chain(self.smallest.as_ref().map(|it| it.memory_bytes)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Must be called when a worker has connected, or begun to drain.
+    pub(crate) fn note_smallest(&mut self) {
+        let willing = self.nodes.values().filter(|node| node.is_willing()).map(|node| &node.introduction);
+        let sizes = willing.filter_map(|node| Some((&*node.name, node.memory_bytes?))).collect();
+        self.smallest = Some(SmallestWorkers::among(&sizes, |name| self.find(name).is_some(), self.smallest.as_ref()));
     }
 
     /// The workers that should own partitions, in the order of their names.

@@ -44,6 +44,8 @@ pub enum Definition {
     Drop(RelationId),
     /// Moves a view on.
     SetState(RelationId, ViewState),
+    /// Sets the [`View::refused_with_bytes`] of a view that has failed.
+    NoteRefusal(RelationId, u64),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
     /// Has a view meet the index candidate at this place in another way. One that is backfilling can't.
@@ -428,7 +430,9 @@ impl Catalog {
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {
                 let view = self.view_mut(*id);
+                let was_refused = view.refused_with_bytes.take().is_some();
                 view.is_being_repaired = match (&view.state, state) {
+                    (_, ViewState::Queued) if was_refused => true,
                     // One that still has seeds has never been readable.
                     (ViewState::Ready { .. }, ViewState::Queued) => view.seeds.is_empty(),
                     (_, ViewState::Ready { .. }) => false,
@@ -442,6 +446,7 @@ impl Catalog {
                     view.seeds.clear();
                 }
             }
+            Definition::NoteRefusal(id, bytes) => self.view_mut(*id).refused_with_bytes = (*bytes).try_into().ok(),
             Definition::Replan(id, replanned) => self.view_mut(*id).replan(replanned.clone()),
             Definition::Rebind(id, plan) => self.view_mut(*id).rebind(plan.clone()),
             Definition::Unseed(id) => self.lowered_again(*id).seeds.clear(),

@@ -1,6 +1,7 @@
 //! A view: its query, as written and as planned, and how far it is built.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,8 +100,10 @@ pub struct View {
     pub shadow: Option<Shadow>,
     /// How many shadows it has taken over.
     pub rebuild_count: u32,
-    /// Whether it has been readable, and is being built again because of damage or an upgrade.
+    /// Whether it has been readable, and is being built again because of damage, an upgrade or more memory.
     pub is_being_repaired: bool,
+    /// If it has been readable, and a worker has since refused its work: the least `--memory` of any member then, in bytes.
+    pub refused_with_bytes: Option<NonZeroU64>,
     /// Whether its broadcast joins were asked for, and so stay however large their inputs become.
     pub keeps_broadcasts: bool,
     /// Its shape, if it is an index.
@@ -148,6 +151,7 @@ impl View {
             shadow: None,
             rebuild_count: 0,
             is_being_repaired: false,
+            refused_with_bytes: None,
             keeps_broadcasts: false,
             index: None,
             index_candidates: Vec::new(),

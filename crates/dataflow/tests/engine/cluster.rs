@@ -256,6 +256,7 @@ impl Cluster {
             trailing,
             once_readable: Default::default(),
             largest_workers: Default::default(),
+            smallest_workers: None,
         };
         self.history.insert(epoch, (catalog.clone(), tables.clone()));
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));
