@@ -276,13 +276,12 @@ def test_a_string_agg_over_wide_rows_leaves_their_source_twenty_rows_a_second(st
         assert time.monotonic() - began < 2
 
 
-@known_issue("a followed table of wide rows under many views comes close to the limit on memory, and has passed it", strict=False)
 def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack, launch, tmp_path):
     """From the seed 4."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     door = Followed(stack, cluster, COLUMNS, tmp_path)
     story = Story(Random(4), cluster, door)
-    with shows_excess_memory(cluster):
+    with within_memory(cluster.workers[0], MEMORY_MIB):
         door.put(range(24), 1, 4 << 20)
         story.widths = dict.fromkeys(range(24), 4 << 20)
         story.check()
@@ -292,24 +291,20 @@ def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack,
         story.check()
 
 
-@known_issue("where many rows begin alike for megabytes, the bounds of their segments fill the memory, and their view fails", strict=False)
 def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch):
     """From the seed 185518979. It passes if they differ at their starts."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql(f"CREATE TABLE t ({COLUMNS})", "CREATE MATERIALIZED VIEW v AS SELECT id, text FROM t ORDER BY text, id LIMIT 1")
-    with shows_excess_memory(cluster):
+    with within_memory(cluster.workers[0], MEMORY_MIB):
         for first in range(0, 30, 3):
-            with shows_bug("53200"):
-                cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
+            cluster.sql(f"INSERT INTO t SELECT id, 0, repeat('x', 4000000) || id FROM generate_series({first}, {first + 2}) ids (id)")
         with cluster.connect() as connection:
             connection.execute("SET statement_timeout = '20s'")
             read = outcome(connection, "SELECT id FROM v")
         assert not accepted(read, UNANSWERED) or read.rows == [(b"0",)]
-    with shows_bug():
-        assert read.sqlstate is None, read.message
+    assert read.sqlstate is None, read.message
 
 
-@known_issue("while rows of a fourteenth of the memory are written and merged, a scan is refused, or the worker takes too much", strict=False)
 def test_a_scan_finds_room_while_very_large_rows_are_merged(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
@@ -319,13 +314,11 @@ def test_a_scan_finds_room_while_very_large_rows_are_merged(launch):
             for id in range(12):
                 connection.execute("INSERT INTO t VALUES (%s, %s)", (id, os.urandom((MEMORY_MIB << 20) // 28).hex()))
 
-    with shows_excess_memory(cluster):
+    with within_memory(cluster.workers[0], MEMORY_MIB):
         writing, scans = in_background(write), []
         while not writing.done():
             with cluster.connect() as connection:
                 scans.append(accepted(outcome(connection, "SELECT max(md5(text)) FROM t"), {"53200"}))
-        with shows_bug("53200"):
-            writing.result()
+        writing.result()
         assert cluster.value("SELECT count(*) FROM t") == 12
-    with shows_bug():
-        assert all(scans)
+    assert all(scans)
