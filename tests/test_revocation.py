@@ -156,7 +156,7 @@ def test_a_dump_restores_a_materialized_view_before_the_grants_that_it_needs(clu
     assert team.log_in(copy, "bob").execute("SELECT * FROM ana.mart").fetchall() == [(2,)]
 
 
-SCHEMAS = """CREATE SCHEMA live; CREATE SCHEMA next; CREATE SCHEMA archive; CREATE TABLE live.other (id int);
+SCHEMAS = """CREATE SCHEMA live; CREATE SCHEMA next; CREATE SCHEMA archive;
     CREATE TABLE live.t (id int); INSERT INTO live.t VALUES (7), (8);
     GRANT USAGE ON SCHEMA live, next TO ana; GRANT SELECT, INSERT ON live.t TO ana"""
 #: Each with the schema that then has the table.
