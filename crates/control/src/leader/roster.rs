@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Commit, Epoch, Generation, Incarnation, PeerAddress, Scanner};
+use seamline_core::{Commit, Epoch, Generation, Incarnation, PeerAddress, Scanner, SmallestWorkers};
 
 use crate::leader::gate::{Census, Charge, Gate, Standing, Verdict};
 use crate::leader::health::Health;
@@ -48,6 +48,8 @@ impl Node {
 
 pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
+    /// The smallest workers, connected or lost. Those that are only for backfills may go for good at any time, and aren't among them.
+    pub(crate) smallest: Option<SmallestWorkers>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
     /// What workers that it has yet to hear of may be reading of its predecessors' commits.
@@ -62,6 +64,7 @@ impl Roster {
     /// when it has heard from the last.
     pub(crate) fn new(inherited: Option<&Commit>) -> Self {
         Self {
+            smallest: inherited.and_then(|commit| commit.smallest_workers.clone()),
             nodes: BTreeMap::new(),
             health: Health::new(),
             gate: Gate::default(),
@@ -101,6 +104,7 @@ impl Roster {
             left_out: None,
         };
         self.nodes.insert(link, node);
+        self.note_smallest();
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
@@ -276,9 +280,17 @@ impl Roster {
         self.nodes.iter().filter_map(scanner).collect()
     }
 
-    /// The `--memory` of the smallest worker.
+    /// The `--memory` of the smallest worker, even if that is down.
     pub(crate) fn least_memory_bytes(&self) -> u64 {
-        self.nodes.values().filter_map(|node| node.introduction.memory_bytes).min().unwrap_or(u64::MAX)
+        let connected = self.nodes.values().filter_map(|node| node.introduction.memory_bytes);
+        connected.chain(self.smallest.as_ref().map(|it| it.memory_bytes)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Must be called when a worker has connected, or begun to drain.
+    pub(crate) fn note_smallest(&mut self) {
+        let willing = self.nodes.values().filter(|node| node.is_willing()).map(|node| &node.introduction);
+        let sizes = willing.filter_map(|node| Some((&*node.name, node.memory_bytes?))).collect();
+        self.smallest = Some(SmallestWorkers::among(&sizes, |name| self.find(name).is_some(), self.smallest.as_ref()));
     }
 
     /// The workers that should own partitions, in the order of their names.
