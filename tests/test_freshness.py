@@ -41,12 +41,12 @@ def assert_exact(cluster, *views):
 # With no new view
 
 
-@known_issue("near its capacity a cluster has no reserve, and large merges or a slower machine make views late", strict=False)
+@known_issue("near its capacity a cluster has no reserve: views are late or shed, and may not return", strict=False)
 def test_a_heavy_load_alone_keeps_the_five_seconds():
     """It comes first, as it takes four minutes, and about 10 GB each of memory and of disk. It fails if it takes five."""
     flags = "--workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --scenario heavy-load-control --seconds 130"
     began = time.monotonic()
-    delays = delays_of_benchmark(flags, timeout_s=900)
+    delays = delays_of_benchmark(flags, timeout_s=900, may_stay_behind=True)
     with shows_bug():
         assert not delays and time.monotonic() - began <= 300
 

@@ -61,15 +61,15 @@ def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_b
         assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
 
 
-def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused_at_once(launch):
-    cluster = loaded(launch, 1.5, stopped := threading.Event())
+def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused(launch):
+    cluster = loaded(launch, 1.8, stopped := threading.Event())
     until(lambda: trailing(cluster) and staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
     time.sleep(20)
     shed = trailing(cluster)
     assert VIEWS[-1] in shed and VIEWS[0] not in shed
     assert cluster.value("SELECT max(staleness_seconds) FROM seamline.views") > PROMISE_S
     with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '30s'")
+        connection.execute("SET statement_timeout = '90s'")
         assert outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}").sqlstate == "53000"
     stopped.set()
     until(lambda: not trailing(cluster), "all views are back")

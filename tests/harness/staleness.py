@@ -16,6 +16,8 @@ from .waiting import in_background
 PROMISE_S = 5
 #: The exit code of a benchmark that was exact, but late.
 LATE = 3
+#: Its error if the cluster never caught up, and nothing else is wrong.
+STAYED_BEHIND = "the views were exact, but caught up only once the load was stopped"
 
 
 def answers_within(limit_s, cluster, statement):
@@ -26,8 +28,9 @@ def answers_within(limit_s, cluster, statement):
     return False
 
 
-def delays_of_benchmark(flags, timeout_s, environment=None):
-    """Runs `seamline bench`, which must end exact, and gives the lines in which it says what was late."""
+def delays_of_benchmark(flags, timeout_s, environment=None, may_stay_behind=False):
+    """Runs `seamline bench`, which must end exact, and gives the lines in which it says what was late. Its views must
+    also catch up under the load, unless they `may_stay_behind`."""
     argv = [BINARY, "bench", *flags.split()]
     with subprocess.Popen(argv, env=os.environ | (environment or {}), stderr=subprocess.PIPE, text=True) as bench:
         try:
@@ -35,6 +38,8 @@ def delays_of_benchmark(flags, timeout_s, environment=None):
         finally:
             bench.terminate()
     print(errors)
+    if may_stay_behind and bench.returncode == 1 and STAYED_BEHIND in errors:
+        return [STAYED_BEHIND]
     delays = [line for line in errors.splitlines() if line.startswith("late: ")]
     assert bench.returncode == (LATE if delays else 0), errors
     return delays

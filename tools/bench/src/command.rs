@@ -182,6 +182,8 @@ impl Options {
 
 /// The exit code of a run that was exact, but late.
 const LATE: u8 = 3;
+/// A run fails if its views take longer to catch up after its scenario, unless `--max-staleness` allows that.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(60);
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
 pub fn bench(options: Options) -> Result<ExitCode> {
@@ -267,6 +269,7 @@ fn judge(report: Report, options: &Options) -> Result<ExitCode> {
     if options.check_progress {
         report.progress.check()?;
     }
+    ensure!(report.has_caught_up, "the views were exact, but caught up only once the load was stopped");
     let mut delays = report.delays;
     if !report.trailed.is_empty() {
         delays.push(format!("these ordinary views trailed: {}", report.trailed.join(", ")));
@@ -362,15 +365,12 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
         let mut interim = Interim { run, since: Some(Instant::now()) };
         let capacity = options.scenario.prepare(run, &options.details).await?;
         let began = *interim.since.insert(Instant::now());
-        let play = async {
-            tokio::time::sleep(WARM_UP).await;
-            let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
-            // A change that a backfill held up goes on ageing after it.
-            run.catch_up().await.map(|()| built)
-        };
-        let built = play.await?;
+        tokio::time::sleep(WARM_UP).await;
+        let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
+        // A change that a backfill held up goes on ageing after it.
+        let has_caught_up = run.catch_up_within(options.staleness_limit().max(CATCHES_UP_WITHIN)).await?;
         // The checks needn't bear a scenario's load, nor any in a run that is late already.
-        run.load.set_rate(if run.delays.lock().is_empty() { options.rate } else { 0 });
+        run.load.set_rate(if has_caught_up && run.delays.lock().is_empty() { options.rate } else { 0 });
         let ended = Instant::now();
         if !built.is_empty() {
             print_scan_rate(run, &built).await?;
@@ -395,6 +395,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options, kept: Opti
             staleness,
             staleness_in_checks,
             trailed,
+            has_caught_up,
             delays: run.delays.lock().clone(),
             refused,
             progress,

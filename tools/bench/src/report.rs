@@ -21,6 +21,8 @@ pub(crate) struct Report {
     pub(crate) trailed: Vec<String>,
     /// The limits on time that the scenario has missed.
     pub(crate) delays: Vec<String>,
+    /// Whether all views caught up while the load still ran.
+    pub(crate) has_caught_up: bool,
     /// How many new views were refused, or read one that was.
     pub(crate) refused: usize,
     /// How well the backfills' progress was told.

@@ -262,6 +262,15 @@ impl Run {
         self.staleness.catch_up().await
     }
 
+    /// The same, but after the `limit` the load is stopped, so that the views can still be checked. Returns whether they caught up under it.
+    pub(crate) async fn catch_up_within(&self, limit: Duration) -> Result<bool> {
+        if let Ok(Ok(())) = tokio::time::timeout(limit, self.catch_up()).await {
+            return Ok(true);
+        }
+        self.load.set_rate(0);
+        self.catch_up().await.map(|()| false)
+    }
+
     /// Notes a missed limit for the verdict. The run goes on, so that its views are still checked.
     pub(crate) fn judge_time(&self, is_in_time: bool, otherwise: String) {
         self.delays.lock().extend((!is_in_time).then_some(otherwise));
