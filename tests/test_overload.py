@@ -79,7 +79,7 @@ def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_ref
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.
 # See journal/shedding.md.
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
-@known_issue("views are shed only after two long epochs, which make the oldest views late too", strict=False)
+@known_issue("the oldest views can be late as a slowdown begins, and the youngest slow to return", strict=False)
 def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
     cluster, samples = loaded(launch, 0.7), []
     with slowed(cluster.workers[0], 0.5):
