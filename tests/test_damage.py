@@ -316,6 +316,21 @@ def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_i
         until(lambda: read() is None, "it can be read again")
 
 
+def test_a_file_that_hangs_under_a_backfill_stops_no_other_view(launch):
+    cluster = launch(workers=1, partitions=64)
+    cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, word text)", "CREATE TABLE other (n int)")
+    cluster.sql("INSERT INTO cold SELECT n, md5(n::text) FROM generate_series(1, 200000) n")
+    cluster.sql("INSERT INTO other VALUES (1)")
+    cluster.kill()
+    cluster.wipe_node_folders()
+    largest = max(cluster.files("store/objects"), key=lambda file: file.stat().st_size)
+    largest.unlink(), os.mkfifo(largest)
+    cluster.start()
+    cluster.create_view("stuck", "SELECT count(*) FROM cold WHERE word LIKE '%0%'")
+    time.sleep(3)
+    cluster.sql("SET statement_timeout = '30s'", "CREATE MATERIALIZED VIEW small AS SELECT sum(n) FROM other")
+
+
 def test_silence_that_singles_no_object_out_is_not_taken_for_damage(stack, launch):
     """First no read of an object is answered, and then only the smallest are, as with a wrong MTU."""
     cluster, _ = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)

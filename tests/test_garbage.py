@@ -1,5 +1,6 @@
 """Garbage is deleted although the bucket refuses some kind of request."""
 
+import signal
 import urllib.request
 
 import pytest
@@ -56,3 +57,22 @@ def test_a_new_leader_deletes_the_garbage_of_its_own_term_while_it_keeps_the_old
     until(lambda: not all(it.exists() for it in newer), "garbage goes")
     cluster.pass_commits(10)
     assert catalog.exists()
+
+
+def test_a_leader_that_cannot_commit_deletes_the_garbage_that_it_has_inherited(stack, launch):
+    """The bucket takes no objects, as if garbage had filled it."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(workers=1, **bucket.flags())
+    cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n")
+    cluster.stop(leader := cluster.leader(), signal.SIGKILL)
+    root = f"http://127.0.0.1:{bucket.port}/bucket"
+    urllib.request.urlopen(urllib.request.Request(f"{root}/cluster/objects/1-0-0", b"garbage", method="PUT"))
+    bucket.change = lambda data: data.replace(b"PUT /bucket/cluster/spares/", b"LOCK /bucket/cluster/spares/")
+    cluster.revive(leader)
+    listing = f"{root}?list-type=2&prefix=cluster/objects/1-0-0"
+    until(lambda: b"<Key>" not in urllib.request.urlopen(listing).read(), "the garbage is gone")
+    bucket.change = lambda data: data
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+    assert patiently(cluster.sql, "FLUSH", "SELECT sum(n) FROM t") == [(500500,)]

@@ -258,6 +258,18 @@ def test_a_retention_keeps_what_is_recent_by_the_clocks_of_a_stream(cluster, hou
     assert after_a_pass(cluster, "u") == {1, 2}
 
 
+@known_issue("beside later times, a new row of an unnamed western zone looks like an old one of UTC")
+def test_a_retention_keeps_the_recent_rows_of_streams_in_two_zones(cluster):
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    now = cluster.value("SELECT localtimestamp")
+    stream.send(1, [(1, now), (2, now - timedelta(hours=5))])
+    stream.acknowledgement()
+    left = after_a_pass(cluster, "u")
+    with shows_bug():
+        assert left == {1, 2}
+
+
 def test_what_is_not_built_for_a_zone_is_refused_with_its_cure(sessions):
     ours, _ = sessions
     statements = [

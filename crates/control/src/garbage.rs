@@ -120,6 +120,19 @@ impl Garbage {
         }
     }
 
+    /// Condemns those of `objects` that the generations before a leader's `claim` have left, but for those that are `named` by
+    /// the last `commit` of those.
+    pub fn condemn_inherited(
+        &mut self,
+        commit: &Commit,
+        claim: Generation,
+        named: &BTreeSet<ObjectName>,
+        objects: Vec<ObjectName>,
+    ) {
+        let left = objects.into_iter().filter(|object| object.generation < claim && !named.contains(object));
+        self.0.extend(left.map(|object| (object, commit.epoch)));
+    }
+
     /// All condemned objects, whether or not a read needs them.
     pub fn names(&self) -> Vec<ObjectName> {
         self.0.keys().copied().collect()

@@ -55,7 +55,7 @@ fn find(dir: &Path, may_create: bool, key: impl FnOnce() -> io::Result<Vec<u8>>)
         fs::remove_file(&draft)?;
         linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })?;
         // The folder may be new too.
-        dir.canonicalize()?.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        seamline_store::sync_with_parent(dir)?;
     }
     Ok(path.exists().then_some(path))
 }

@@ -207,6 +207,11 @@ async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> R
         .await
 }
 
+/// The objects that a commit names, however indirectly.
+pub async fn objects_of(bucket: &Bucket, commit: &Commit) -> Result<BTreeSet<ObjectName>> {
+    Ok(extents_of(bucket, commit).await?.into_keys().collect())
+}
+
 /// All that a commit names, however indirectly, by object.
 async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
     let (mut extents, mut manifests) = (BTreeSet::new(), Vec::new());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use seamline_control::{Garbage, Holdings, Horizon, Reads};
 use seamline_core::{Commit, Epoch, Extent, ObjectName, Result, Timeline};
-use seamline_store::{Bucket, Manifest, log};
+use seamline_store::{Bucket, Manifest, backup, log};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -24,12 +24,16 @@ pub(super) type Published = (Commit, Holdings);
 const PAUSE: Duration = Duration::from_secs(1);
 /// How long the log stands still before the leader writes a pulse. `seamline rebuild-log` must watch for over twice as long.
 pub(super) const PULSE_EVERY: Duration = Duration::from_millis(1200);
+/// How long a leader may be without a commit of its own, before it judges by the one that it has taken over. Garbage may be
+/// what leaves no room for its first.
+const JUDGE_INHERITED_AFTER: Duration = Duration::from_secs(20);
 const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
 
 pub(super) struct Collector {
-    pub me: log::Incumbent,
+    /// The entry by which its leader has taken over.
+    pub claim: log::Entry,
     pub bucket: Bucket,
     pub environment: Environment,
 }
@@ -77,6 +81,7 @@ impl Collector {
     ) -> Infallible {
         let (mut garbage, mut changelog_segments) = (Garbage::default(), BTreeMap::new());
         let (mut judged_by, mut horizons) = (None::<Arc<Published>>, BTreeMap::new());
+        let mut inherited_due = Instant::now() + JUDGE_INHERITED_AFTER;
         loop {
             sleep(PAUSE).await;
             let judge = async {
@@ -94,6 +99,14 @@ impl Collector {
                     changelog_segments.values().flatten().for_each(|needed| _ = objects.remove(needed));
                     garbage.condemn(commit, &earlier, holdings, Vec::from_iter(objects));
                     judged_by = Some(latest);
+                } else if let Some(commit) = &self.claim.commit
+                    && published.borrow().is_none()
+                    && Instant::now() >= inherited_due
+                {
+                    inherited_due = Instant::now() + JUDGE_INHERITED_AFTER;
+                    let (named, objects) =
+                        futures::try_join!(backup::objects_of(&self.bucket, commit), self.bucket.list())?;
+                    garbage.condemn_inherited(commit, self.claim.generation, &named, objects);
                 }
                 Ok(())
             };
@@ -133,7 +146,9 @@ impl Collector {
         let (condemned, objects) = (garbage.names(), garbage.take(reads));
         // A leader that has been replaced no longer hears of every worker's reads. Nor is anything deleted while the log
         // names an older commit than the garbage was judged by, as one does that was restored from a backup.
-        let leads = |entry: log::Entry| entry.leader == self.me && entry.commit.is_some_and(|it| it.epoch >= judged_by);
+        let leads = |entry: log::Entry| {
+            entry.leader == self.claim.leader && entry.commit.is_some_and(|it| it.epoch >= judged_by)
+        };
         if condemned.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
             return Ok(());
         }

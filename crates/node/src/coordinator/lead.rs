@@ -64,7 +64,7 @@ impl Coordinator {
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
         let collector =
-            Collector { me: self.me.clone(), bucket: self.bucket.clone(), environment: self.environment.clone() };
+            Collector { claim: entry.clone(), bucket: self.bucket.clone(), environment: self.environment.clone() };
         let collecting = AbortOnDropHandle::new(tokio::spawn(collector.run(published.subscribe(), reads.subscribe())));
         let term = Term {
             lookups: Lookups::new(self.bucket.clone()),

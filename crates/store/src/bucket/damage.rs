@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResultPayload, PutMode, RetryError};
+use object_store::{GetOptions, PutMode, RetryError};
 use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use tokio::time::{Instant, sleep};
@@ -227,10 +227,12 @@ impl Bucket {
         let get = |attempt: Attempt| {
             let options = GetOptions::new().with_range(range.clone());
             async move {
-                let answer = attempt.objects.get_opts(path, options).await?;
-                if matches!(answer.payload, GetResultPayload::File(..)) {
-                    return answer.bytes().await;
+                if let Some(folder) = self.folder.as_deref() {
+                    let (file, path) = ([folder, path.as_ref()].iter().collect(), path.clone());
+                    let read = async move { attempt.objects.get_opts(&path, options).await?.bytes().await };
+                    return self.file_reads.run(file, read).await?;
                 }
+                let answer = attempt.objects.get_opts(path, options).await?;
                 let Range { start, end } = answer.range;
                 let (mut all, mut chunks) = (Vec::with_capacity((end - start) as usize), answer.into_stream());
                 received.all_but(start..end);

@@ -14,6 +14,7 @@
 
 mod damage;
 mod delete;
+mod file_reads;
 mod fingerprint;
 mod hangs;
 mod hedge;
@@ -46,6 +47,7 @@ use tokio::time::Instant;
 
 use self::damage::Unreadable;
 pub(crate) use self::damage::seal;
+use self::file_reads::FileReads;
 use self::fingerprint::Endpoint;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
@@ -130,6 +132,7 @@ pub struct Bucket {
     /// For each [`Priority`].
     uploads: Arc<[ByteBudget; 2]>,
     unreadable: Arc<Unreadable>,
+    file_reads: Arc<FileReads>,
     /// See [`Self::repairing`].
     repairs: bool,
     /// Unless it is [waiting out hangs](Self::waiting_out_hangs).
@@ -165,6 +168,7 @@ impl Bucket {
             priority: Priority::Foreground,
             uploads: Arc::new([MAX_UPLOAD_BYTES; 2].map(ByteBudget::new)),
             unreadable: Arc::default(),
+            file_reads: Arc::default(),
             repairs: false,
             hanging: Some(Arc::default()),
             slowed: None,
@@ -525,6 +529,14 @@ pub fn create_folder(folder: &std::path::Path) -> std::io::Result<()> {
     let missing = folder.ancestors().take_while(|it| !it.exists()).count();
     std::fs::create_dir_all(&folder)?;
     folder.ancestors().skip(1).take(missing).try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
+}
+
+/// Syncs a folder, and its entry in its parent. A parent that may not be listed can't be synced, and is left as it is.
+pub fn sync_with_parent(folder: &std::path::Path) -> std::io::Result<()> {
+    let sync = |folder: &std::path::Path| std::fs::File::open(folder)?.sync_all();
+    sync(folder)?;
+    sync(&folder.join(".."))
+        .or_else(|error| if error.kind() == ErrorKind::PermissionDenied { Ok(()) } else { Err(error) })
 }
 
 /// The folder that `location` names. Any other kind of URL names none, and nor does one that lacks a slash, as `s3:/backups`.

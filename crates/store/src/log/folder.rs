@@ -40,8 +40,7 @@ impl Folder {
             sync(draft.path())?;
             fs::rename(draft.path(), &root).or_else(|error| if root.exists() { Ok(()) } else { Err(error) })?;
         }
-        let parent = parent.canonicalize()?;
-        parent.ancestors().take(2).try_for_each(sync)?;
+        crate::sync_with_parent(parent)?;
         Ok(this)
     }
 
