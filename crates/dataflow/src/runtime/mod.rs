@@ -97,6 +97,8 @@ pub struct Dataflow {
     state: State,
     /// Until the first epoch, if `state` lacks some partitions for that reason.
     lost_manifest: Option<checkpoint::LostManifest>,
+    /// The commit that it has resumed from.
+    start: Epoch,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -140,6 +142,7 @@ impl Dataflow {
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
             lost_manifest: None,
+            start,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -334,6 +337,8 @@ impl Dataflow {
             state,
             stages: &self.stages,
             reservations: &self.reservations,
+            start: self.start,
+            behind: self.views.iter().filter(|(_, view)| view.build.is_some()).map(|(&id, _)| id).collect(),
             barrier,
         };
         let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;

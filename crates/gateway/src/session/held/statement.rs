@@ -4,20 +4,20 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::{TryStreamExt, stream};
 use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read, Snapshot};
-use seamline_core::write::{Action, Dml, Put, Write};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
+use seamline_core::write::{Action, Dml, Put, Write, may_not_replace};
+use seamline_core::{Catalog, Changes, Error, RelationId, Result, SqlState, batches};
 use seamline_sql::{Explain, Serials, Statement};
 
-use super::bulk::{Bulk, is_too_large, is_volatile, too_large};
+use super::bulk::{Bulk, is_too_large, too_large};
 use super::dml::DmlExecutor;
 use super::overlay::Overlay;
+use super::read_set::ReadSet;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
-use super::{Change, Held, refusal};
+use super::{Change, Held, needs_recopies, refusal};
 use crate::session::{Block, Place, Session};
 
 impl Held {
@@ -26,11 +26,12 @@ impl Held {
     /// > Only a `FLUSH`, a new view or a read of a view has a string's writes, truncations and drops committed before its end.
     pub fn admit(&self, statement: &Statement, tag: &str, catalog: &Catalog) -> Result<()> {
         let is_view = |id| catalog.get(id).is_some_and(|it| it.view().is_some());
-        let is_outdated =
-            |id| self.has_changed(id) || self.sources.contains(&id) || self.has_changed_rejects(catalog, id);
+        let is_outdated = |id| {
+            self.has_changed(id) || self.copied_tables().any(|it| it == id) || self.has_changed_rejects(catalog, id)
+        };
         let is_outdated_view = |id| is_view(id) && catalog.with_all_upstream(id).into_iter().any(is_outdated);
         let rejects_of = |table| catalog.get(table).map_or(table, |it| it.rejects_id(table));
-        let awaits_copy = |id| self.sources.iter().any(|&table| [table, rejects_of(table)].contains(&id));
+        let awaits_copy = |id| self.copied_tables().any(|table| [table, rejects_of(table)].contains(&id));
         let has_view = matches!(self.changes.first(), Some((_, Change::CreateView(_))));
         let (what, may_commit_data) = match statement {
             _ if self.is_empty() => return Ok(()),
@@ -70,11 +71,19 @@ impl Held {
             }
             _ => return Ok(()),
         };
+        if !self.recopies.is_empty() {
+            return Err(needs_recopies());
+        }
         let has_changed_data = !self.write_sets.is_empty() || self.draft.as_ref().is_some_and(|it| it.has_changed_data);
         match self.is_implicit && (may_commit_data || !has_changed_data) {
             true => Err(SqlState::POSTPONED.error(what)),
             false => Err(self.needs_commit(what)),
         }
+    }
+
+    /// The tables whose copies are waited for after the commit.
+    pub(super) fn copied_tables(&self) -> impl Iterator<Item = RelationId> {
+        self.sources.iter().chain(self.recopies.iter().map(|(table, _)| table)).copied()
     }
 
     /// The error for what the client must first have these changes committed for.
@@ -114,9 +123,11 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<Arc<dyn Snapshot>> {
         let catalog = self.transaction().held.catalog(commit.catalog()).await?;
-        let listed = statement.lists_relations().then(|| self.temporary.without_others(&catalog)).flatten();
+        let hides_staging = statement.shows_storage() && !self.actor().rights(&catalog)?.is_admin();
+        let is_listing = statement.lists_relations() || hides_staging;
+        let listed = is_listing.then(|| self.temporary.without_others(&catalog, hides_staging)).flatten();
         let transaction = self.transaction();
-        if transaction.held.is_empty() && listed.is_none() {
+        if transaction.held.is_blank() && listed.is_none() {
             return Ok(commit);
         }
         let read = Vec::from_iter(statement.relations());
@@ -131,10 +142,17 @@ impl Session {
                     .needs_commit("read a table after it has changed the rejects that block it"));
             }
         }
+        // A cursor may go on reading after the commit.
+        if let (Statement::Declare { hold: true, .. }, Some(reads)) = (statement, &transaction.held.reads) {
+            read.iter().for_each(|&relation| reads.note_whole(&commit, relation));
+        }
+        // A statement without a query only looks for free serial numbers.
+        let commit = if read.is_empty() { commit } else { transaction.held.noting_reads(commit) };
         let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
         // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
-        let must_check = transaction.block != Block::Outside || transaction.is_isolated();
-        if must_check && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update) {
+        if transaction.block != Block::Outside
+            && overlay.tables.values().flat_map(|table| &table.bulk).any(Bulk::is_update)
+        {
             return Err(too_large());
         }
         Ok(Arc::new(Overlay { catalog: listed.unwrap_or(catalog), ..overlay }))
@@ -183,8 +201,13 @@ impl Session {
                 held => return held,
             }
         }
+        let undo_reads = self.transaction().held.reads.as_ref().map(ReadSet::undo);
         match (self.hold(write.clone(), false).await, write) {
-            (Err(error), Write::Dml(dml)) if is_too_large(&error) => self.hold_bulk(dml.clone(), false).await,
+            (Err(error), Write::Dml(dml)) if is_too_large(&error) => {
+                // A bulk statement finds its rows at the commit.
+                undo_reads.into_iter().for_each(|undo| undo());
+                self.hold_bulk(dml.clone(), false).await
+            }
             (rows, _) => Ok(rows?.num_rows() as u64),
         }
     }
@@ -214,15 +237,18 @@ impl Session {
         write.binding().check(&catalog)?;
         write.tables().into_iter().try_for_each(|table| self.transaction().held.check_bulk_columns(&catalog, table))?;
         match write {
-            Write::Put(put) => self.hold_put(put, &catalog).await,
+            Write::Put(put) => self.hold_put(put, &catalog, commit).await,
             Write::Dml(dml) => self.hold_edit(dml, shown, &catalog, commit).await,
             Write::Replay(_) | Write::Transaction(_) => unreachable!("a statement is a put or a DML statement"),
         }
     }
 
-    async fn hold_put(&mut self, mut put: Put, catalog: &Catalog) -> Result<RecordBatch> {
+    async fn hold_put(&mut self, mut put: Put, catalog: &Catalog, commit: Arc<dyn Snapshot>) -> Result<RecordBatch> {
         let rows = put.rows.clone();
         self.transaction().held.reserve(batches::charge(&rows, 0)).await?;
+        if put.binding.only_adds() {
+            self.check_keys_are_free(&put, catalog, commit).await?;
+        }
         let savepoints = self.begin_change();
         let binding = take(&mut put.binding);
         if binding.only_adds() {
@@ -230,6 +256,18 @@ impl Session {
         }
         let writes = self.transaction().held.write_set(catalog, put.table, binding, savepoints);
         writes.insert(savepoints, put).map(|()| rows)
+    }
+
+    /// Fails if a put would replace a row as of `commit`, whatever later statements do to that row. The commit checks again, and
+    /// alone compares with the rows of a transaction that has only inserted, as those have no index.
+    async fn check_keys_are_free(&mut self, put: &Put, catalog: &Catalog, commit: Arc<dyn Snapshot>) -> Result<()> {
+        let (held, id, rows) = (&mut self.transaction().held, put.table, Changes::of(&put.rows, 1));
+        let table = match held.write_sets.get(&(id, held.origin(id).since)).is_some_and(WriteSet::has_dml) {
+            true => held.table(catalog, id).await?,
+            false => held.without_log(catalog, id).await?,
+        };
+        let is_taken = self.evaluate(async move { table.has_key_of(&commit, &rows).await }).await?;
+        if is_taken { Err(may_not_replace()) } else { Ok(()) }
     }
 
     async fn hold_edit(
@@ -240,21 +278,13 @@ impl Session {
         commit: Arc<dyn Snapshot>,
     ) -> Result<RecordBatch> {
         self.recent = None;
-        let is_isolated = self.transaction().is_isolated();
         let held = &mut self.transaction().held;
         let (table, bytes_left) = (held.table(catalog, dml.table).await?, held.bytes_left().unwrap_or(0));
-        let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
-            .filter(|it| it.is_readable() && !shown && !is_isolated);
-        let is_search = !matches!(dml.action, Action::Insert { .. }) && table.layers.first() == Some(&dml.table);
-        let predicate = match is_isolated && is_search {
-            // No predicate fits the committed rows' old columns, but a bulk statement needs none.
-            true if held.has_redefined(dml.table) => {
-                let what = "isolate a statement with RETURNING on a table that it has altered";
-                return Err(if shown { held.needs_commit(what) } else { too_large() });
-            }
-            true => predicate(&dml, &*commit).await?,
-            false => None,
-        };
+        let bulk =
+            Bulk::new(&dml, &table.relation, &table.layers, commit.catalog()).filter(|it| it.is_readable() && !shown);
+        // An `ON CONFLICT` may have any number of keys, so it writes back the rows that it only reads.
+        let is_isolated = held.reads.is_some();
+        let commit = if let Action::Insert { .. } = dml.action { commit } else { held.noting_reads(commit) };
         let answer = self.answer_to_recount(&dml);
         let running = async move {
             let executor = DmlExecutor { table: &table, snapshot: &commit, bytes_left };
@@ -269,15 +299,9 @@ impl Session {
         self.transaction().held.reserve(WriteSet::bytes_of(&effect)).await?;
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
-        held.predicates.extend(predicate);
         held.statements_before_read = held.statements - 1;
         let bulk = bulk.map(|bulk| Bulk { number: held.statements, answer, ..bulk.counting(rows.num_rows() as u64) });
-        let earlier = held.statements_before_read;
-        let writes = held.write_set(catalog, dml.table, dml.binding, savepoints);
-        writes.dml(savepoints, effect, recomputed, bulk);
-        if is_isolated {
-            writes.statements_before_query = earlier;
-        }
+        held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
     }
 
@@ -292,48 +316,34 @@ impl Session {
         let (commit, id) = (self.snapshot().await?, dml.table);
         self.recent = None;
         let (answer, may_spill) = (self.answer_to_recount(&dml), self.block() == Block::Outside);
-        let has_restarted = self.transaction().restarts > 0;
         let held = &mut self.transaction().held;
         let catalog = held.catalog(commit.catalog()).await?;
         dml.binding.check(&catalog)?;
         held.check_bulk_columns(&catalog, id)?;
         let (table, bytes_left) = (held.table(&catalog, id).await?, held.bytes_left().unwrap_or(0));
         let writes = held.write_sets.get(&(id, held.origin(id).since));
-        let has_read = writes.is_some_and(WriteSet::has_read);
-        // The owners can't tell which rows the transaction's own replace, unless those are spilled. After a conflict that is worth its cost.
-        let can_recount = table.own.is_empty() || table.relation.key().is_empty();
-        // The log's DML statements can be spilled only before this one.
-        let spills_first = |writes: &WriteSet| writes.has_dml() || !can_recount && has_restarted;
-        if may_spill && writes.is_some_and(|writes| writes.can_spill() && spills_first(writes)) {
+        // As bulk statements, those of the log can be recounted, and hold no rows.
+        if may_spill && writes.is_some_and(|writes| writes.can_spill() && writes.has_dml()) {
             return Err(too_large());
         }
         let bulk = Bulk::new(&dml, &table.relation, &table.layers, commit.catalog())
-            .filter(|bulk| !has_read && (bulk.is_readable() || !must_be_readable && table.own.is_empty()))
+            .filter(|bulk| bulk.is_readable() || !must_be_readable && table.own.is_empty())
             .ok_or_else(too_large)?;
         let running = async move {
             let committed = table.try_out(&commit, &dml.action).await?;
-            // The owners also count the rows that the transaction's inserts then replace.
-            let promised = match table.own.is_empty() {
-                true => committed,
-                false => {
-                    Table { own: Arc::new(table.own.blank()), ..table.clone() }.try_out(&commit, &dml.action).await?
-                }
-            };
             let table = &Table { layers: Vec::new(), ..table };
             let (effect, own) = DmlExecutor { table, snapshot: &commit, bytes_left }.run(dml.action, false).await?;
-            Ok((promised, committed.0 + own.len() as u64, (!own.is_empty()).then_some(effect)))
+            Ok((committed, own.len() as u64, effect))
         };
-        let ((promised, digest), rows, effect) = self.evaluate(running).await?;
-        self.transaction().held.reserve(effect.as_ref().map_or(0, WriteSet::bytes_of)).await?;
-        let savepoints = self.begin_change();
+        let ((committed, digest), own, effect) = self.evaluate(running).await?;
+        self.transaction().held.reserve(if own > 0 { WriteSet::bytes_of(&effect) } else { 0 }).await?;
+        let (savepoints, last_savepoint) = (self.begin_change(), self.last_savepoint());
         let held = &mut self.transaction().held;
-        let (number, answer) = (held.statements, answer.filter(|_| can_recount));
+        let bulk = Bulk { number: held.statements, answer, digest, ..bulk.counting(committed) };
         let writes = held.write_set(&catalog, id, dml.binding, savepoints);
-        writes.add_bulk(savepoints, Bulk { number, answer, digest, ..bulk.counting(promised) });
-        if let Some(effect) = effect {
-            writes.dml(savepoints, effect, Vec::new(), None);
-        }
-        Ok(rows)
+        writes.keep_for_rollback(last_savepoint, savepoints);
+        writes.rewrite(move |writes| writes.add_bulk(savepoints, bulk, effect)).await?;
+        Ok(committed + own)
     }
 
     /// Counts a statement that changes something. Returns how many savepoints the transaction has made.
@@ -346,17 +356,4 @@ impl Session {
         transaction.held.statements += 1;
         transaction.savepoints_made
     }
-}
-
-/// The condition that no more committed rows come to match an `UPDATE` or a `DELETE` than do at `commit`.
-async fn predicate(dml: &Dml, commit: &dyn Snapshot) -> Result<Option<Dml>> {
-    let (Action::Delete(selection) | Action::Update(selection, _)) = &dml.action else { return Ok(None) };
-    if selection.filter.as_ref().is_some_and(is_volatile) {
-        return Ok(None);
-    }
-    let read = Read { relation: dml.table, selection: selection.clone(), columns: Vec::new() };
-    let batches = stream::select_all(commit.read(read).await?);
-    let rows = batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;
-    let delete = Dml::new(dml.table, dml.binding.clone(), Action::Delete(selection.clone()));
-    Ok(Some(Dml { promised: Some(rows), ..delete }))
 }
