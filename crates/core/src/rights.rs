@@ -186,7 +186,7 @@ impl<'a> Rights<'a> {
 
     /// Fails unless it has these privileges on a relation, and may use that one's schema.
     fn require_access(&self, id: RelationId, privileges: Privileges) -> Result<()> {
-        let schema = self.catalog.get(id).map(|it| split(&it.name).0);
+        let schema = self.catalog.get(id).filter(|it| !it.is_staging).map(|it| split(&it.name).0);
         if let Some(schema) = schema.filter(|schema| self.role.is_none() && !is_temporary(schema)) {
             self.require(&Need::usage(schema))?;
         }

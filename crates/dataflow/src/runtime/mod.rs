@@ -95,10 +95,10 @@ pub struct Dataflow {
     catalog: Catalog,
     graphs: Graphs,
     state: State,
-    /// Until the first epoch, if `state` lacks some partitions for that reason.
-    lost_manifest: Option<checkpoint::LostManifest>,
     /// The commit that it has resumed from.
     start: Epoch,
+    /// Until the first epoch, if `state` lacks some partitions for that reason.
+    lost_manifest: Option<checkpoint::LostManifest>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -141,8 +141,8 @@ impl Dataflow {
             catalog: Catalog::default(),
             graphs: Graphs::default(),
             state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
-            lost_manifest: None,
             start,
+            lost_manifest: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
