@@ -3,6 +3,7 @@
 import re
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -127,18 +128,21 @@ def test_an_upgrade_that_is_rehearsed_with_the_originals_folders_leaves_its_sink
         assert not has_taken_it
 
 
-def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(launch, tmp_path):
+def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(stack, launch):
     """Otherwise it would start again for as long as objects are replaced faster than it copies them."""
-    cluster, to = launch(workers=1), tmp_path / "backups"
-    cluster.sql(*(f"CREATE TABLE t{n} AS SELECT md5(n::text) FROM generate_series(1, 20000) n" for n in range(20)))
-    url = f"{cluster.workers[0].sql}?options=-c%20transaction_timeout%3D2s"
-    backup = subprocess.Popen([BINARY, "backup", "--connect", url, "--store", cluster.folder / "store", "--to", to])
-    while not (to / "origin/store").exists():
-        assert backup.poll() is None
-    backup.send_signal(signal.SIGSTOP)
+    cluster, bucket = launch(workers=1), stack.enter_context(Bucket())
+    cluster.sql("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 20000) n")
+    has_begun, may_go_on = threading.Event(), threading.Event()
+    bucket.delay = lambda *_: has_begun.set() or may_go_on.wait()
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    url = cluster.workers[0].sql.replace("seamline@", "keeper:secret@")
+    cluster.workers[0].sql = url.replace("keeper", "seamline")
+    cluster.sql("CREATE USER keeper PASSWORD 'secret' ROLE reader", "ALTER USER keeper SET transaction_timeout = '2s'")
+    places = "--connect", url, "--store", cluster.folder / "store", "--to", "s3://bucket/backups"
+    backup = in_background(lambda: seamline("backup", *places, env=bucket.flags()["environment"], check=True))
+    until(has_begun.is_set, "the backup has pinned a commit")
     before = cluster.value("SELECT current_epoch()")
-    cluster.sql(*(f"DROP TABLE t{n}" for n in range(20)))
+    cluster.sql("DROP TABLE t")
     time.sleep(7)
-    backup.send_signal(signal.SIGCONT)
-    assert backup.wait() == 0
-    assert [int(file.name) <= before for file in (to / "backups").iterdir()] == [True]
+    may_go_on.set()
+    assert int(re.search(r"Backed up epoch (\d+)", backup.result().stdout)[1]) <= before

@@ -21,6 +21,7 @@ from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
 from harness.kafka import Mock
+from harness.loads import USUAL
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 from test_subscribe import Subscriber
 
@@ -317,9 +318,10 @@ def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_i
 
 
 def test_a_file_that_hangs_under_a_backfill_stops_no_other_view(launch):
-    cluster = launch(workers=1, partitions=64)
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
     cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, word text)", "CREATE TABLE other (n int)")
-    cluster.sql("INSERT INTO cold SELECT n, md5(n::text) FROM generate_series(1, 200000) n")
+    cluster.sql("INSERT INTO cold SELECT n, md5(n::text) FROM generate_series(1, 500000) n", "FLUSH")
+    time.sleep(3)  # Merges end, so that the largest file is no garbage.
     cluster.sql("INSERT INTO other VALUES (1)")
     cluster.kill()
     cluster.wipe_node_folders()
@@ -327,7 +329,7 @@ def test_a_file_that_hangs_under_a_backfill_stops_no_other_view(launch):
     largest.unlink(), os.mkfifo(largest)
     cluster.start()
     cluster.create_view("stuck", "SELECT count(*) FROM cold WHERE word LIKE '%0%'")
-    time.sleep(3)
+    time.sleep(5)
     cluster.sql("SET statement_timeout = '30s'", "CREATE MATERIALIZED VIEW small AS SELECT sum(n) FROM other")
 
 
