@@ -48,12 +48,14 @@ mod identity;
 mod partition;
 
 pub use barrier::{
-    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, Outgrown, Overrun, Pace, Scanner, Trial,
+    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, Outgrown, Overrun, Pace, ProducerRates, Scanner,
+    Trial,
 };
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{
-    Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, Trailing, Upload,
+    Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, SmallestWorkers, Trailing,
+    Upload,
 };
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};

@@ -36,6 +36,7 @@ use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Constant, Kind, Relation};
+use seamline_core::memory::{self, Holder};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, BuildProgress, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun,
@@ -185,6 +186,7 @@ impl Dataflow {
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.pause_merges(barrier.pauses_merges);
+        self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
@@ -202,7 +204,7 @@ impl Dataflow {
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
         let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
-        let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 2 || !barrier.allowance.trial.views.is_empty();
+        let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 4 || !barrier.allowance.trial.views.is_empty();
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
@@ -216,7 +218,8 @@ impl Dataflow {
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
         self.keep_backlogs(barrier.epoch);
         let held_bytes = self.state.unflushed_bytes() + self.state.unmerged_bytes();
-        let memory_used = held_bytes as f64 / (self.host.memory_bytes / 4) as f64;
+        let allowed_bytes = Holder::Unflushed.allowance(self.host.memory_bytes as usize, memory::available());
+        let memory_used = held_bytes as f64 / allowed_bytes as f64;
         let upload = if barrier.commit {
             Some(self.checkpoint())
         } else {
