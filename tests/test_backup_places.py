@@ -3,12 +3,13 @@
 import re
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import Upstream, in_background, patiently, seamline, until
+from harness import Upstream, in_background, known_issue, patiently, seamline, shows_bug, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.relay import Relay
@@ -114,18 +115,34 @@ def test_only_an_upgrade_in_place_has_the_sinks(stack, launch, is_rehearsal):
     assert owns_the_sink(launch(workers=1, **flags), upstream) != is_rehearsal
 
 
-def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(launch, tmp_path):
+@known_issue("with the original's folders and log, a replica of an earlier release's bucket differs in nothing stored")
+def test_an_upgrade_that_is_rehearsed_with_the_originals_folders_leaves_its_sinks(stack, launch):
+    upstream, bucket = stack.enter_context(Upstream()), stack.enter_context(Bucket())
+    with previous_release():
+        create_sink(cluster := launch(workers=1, **bucket.flags()), upstream)
+    cluster.kill()
+    cluster.environment["AWS_ENDPOINT"] = stack.enter_context(Relay(bucket.port)).endpoint
+    cluster.start()
+    has_taken_it = owns_the_sink(cluster, upstream)
+    with shows_bug():
+        assert not has_taken_it
+
+
+def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(stack, launch):
     """Otherwise it would start again for as long as objects are replaced faster than it copies them."""
-    cluster, to = launch(workers=1), tmp_path / "backups"
-    cluster.sql(*(f"CREATE TABLE t{n} AS SELECT md5(n::text) FROM generate_series(1, 20000) n" for n in range(20)))
-    url = f"{cluster.workers[0].sql}?options=-c%20transaction_timeout%3D2s"
-    backup = subprocess.Popen([BINARY, "backup", "--connect", url, "--store", cluster.folder / "store", "--to", to])
-    while not (to / "origin/store").exists():
-        assert backup.poll() is None
-    backup.send_signal(signal.SIGSTOP)
+    cluster, bucket = launch(workers=1), stack.enter_context(Bucket())
+    cluster.sql("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 20000) n")
+    has_begun, may_go_on = threading.Event(), threading.Event()
+    bucket.delay = lambda *_: has_begun.set() or may_go_on.wait()
+    cluster.sql("CREATE USER seamline PASSWORD 'secret' ROLE admin")
+    url = cluster.workers[0].sql.replace("seamline@", "keeper:secret@")
+    cluster.workers[0].sql = url.replace("keeper", "seamline")
+    cluster.sql("CREATE USER keeper PASSWORD 'secret' ROLE reader", "ALTER USER keeper SET transaction_timeout = '2s'")
+    places = "--connect", url, "--store", cluster.folder / "store", "--to", "s3://bucket/backups"
+    backup = in_background(lambda: seamline("backup", *places, env=bucket.flags()["environment"], check=True))
+    until(has_begun.is_set, "the backup has pinned a commit")
     before = cluster.value("SELECT current_epoch()")
-    cluster.sql(*(f"DROP TABLE t{n}" for n in range(20)))
+    cluster.sql("DROP TABLE t")
     time.sleep(7)
-    backup.send_signal(signal.SIGCONT)
-    assert backup.wait() == 0
-    assert [int(file.name) <= before for file in (to / "backups").iterdir()] == [True]
+    may_go_on.set()
+    assert int(re.search(r"Backed up epoch (\d+)", backup.result().stdout)[1]) <= before
