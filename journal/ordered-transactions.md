@@ -22,7 +22,7 @@ the refusals of bulk statements and loads after other writes.
 
 ### Reads
 
-A serializable transaction reads through a snapshot that notes each read (`gateway/session/held/read_set`). Queries, subqueries, `CREATE TABLE AS` and the searches of `UPDATE` and `DELETE` all
+A serializable transaction notes each read of committed rows (`gateway/session/held/read_set`). Queries, subqueries, `CREATE TABLE AS` and the searches of `UPDATE` and `DELETE` all
 pass there, below the transaction's own rows and columns. `gateway/session/isolation` decides whether there is a read set, and the held statements ask only that.
 
 The owners first see whether the relation has changed at all. If it has, they repeat the read and compare digests. A read that is too large for that counts for its whole relation, as

@@ -156,6 +156,7 @@ READS = [
     "SELECT n FROM t WHERE k = 1",
     "SELECT sum(n) FROM t WHERE g = 1",
     "SELECT count(*) FROM t WHERE g = 1 AND n > 0",
+    "INSERT INTO t VALUES (-1, 9, 0); SELECT sum(n) FROM t WHERE g + 1 = 2",
     "SELECT * FROM sums WHERE g = 1",
     "SELECT * FROM sums WHERE g < 2",
     "SELECT * FROM copies WHERE g < 2",
@@ -175,7 +176,7 @@ def test_only_a_change_to_the_rows_that_were_read_is_a_conflict(launch, rows):
         "CREATE MATERIALIZED VIEW copies AS SELECT g, n FROM t WHERE g < 3",
     )
     for read, (key, commits) in itertools.product(READS, [(1, False), (11, True)]):
-        statements = [read, "INSERT INTO log VALUES (0)"]
+        statements = [*read.split("; "), "INSERT INTO log VALUES (0)"]
         assert commits_after(cluster, statements, f"UPDATE t SET n = 1 - n WHERE k = {key}") == commits, (read, key)
 
 

@@ -17,8 +17,8 @@ import pytest
 from harness import in_background, team
 from harness.pipelines import answer, pipeline
 
-#: On a worker of 128 MiB, a session can't hold an update of so many rows, and holds one insertion of them but not two.
-LARGE = 2250
+#: On a worker of 128 MiB, a session can't hold an update of so many rows, and holds two insertions of them but not three.
+LARGE = 1500
 SMALL = 6
 PAD = "repeat('x', 4000)"
 TABLES = {"keyed": "k int PRIMARY KEY", "keyless": "id serial, k int", "log": "k int PRIMARY KEY"}
@@ -44,7 +44,7 @@ class Case:
         self.random, self.size, self.last_key, self.names = random.Random(seed), size, 0, 0
         self.table = self.pick("keyed", "keyed", "keyless")
         self.form = self.pick("string", "pipeline", "block")
-        self.is_isolated = self.form != "block" and self.random.random() < (0.7 if has_rival else 0.3)
+        self.is_isolated = self.form != "block" and self.random.random() < (0.7 if has_rival and size == SMALL else 0.3)
         self.may_update = self.random.random() < 0.7
         self.setup = [f"DROP TABLE IF EXISTS {', '.join(TABLES)}", *map(definition, TABLES)]
         self.setup += [self.insert(self.table, size, "k % 2" if size == SMALL else 0)]
@@ -70,11 +70,14 @@ class Case:
         return self.rows(table, self.last_key - count + 1, self.last_key, state)
 
     def where(self):
-        state = f"state = {self.pick(0, 1)}"
+        state = f"state = {self.pick(0, 1, 1)}"
         return "WHERE " + self.pick(state, state, state, f"k = {self.pick(1, 2)}", f"k > {self.last_key - 3}", "k <= 2")
 
     def query(self):
         return f"SELECT state, count(*), sum(n) FROM {self.table} {self.where()} GROUP BY 1"
+
+    def add_hits(self, where):
+        return f"UPDATE {self.table} SET hits = hits + more FROM (SELECT 2 AS more) o {where}"
 
     def write(self, may_update):
         table, where, count = self.table, self.where(), self.pick(2, self.size)
@@ -82,7 +85,7 @@ class Case:
         choices = [f"DELETE FROM {table} {where} {returning}"] * 2 + [None] * 2
         if may_update:
             choices += [f"UPDATE {table} SET state = 1 - state, n = n + 1 {where} {returning}"] * 3
-            choices += [f"UPDATE {table} SET hits = hits + more FROM (SELECT 2 AS more) o {where}"]
+            choices += [self.add_hits(where)]
         if table == "keyed":
             choices += [f"{self.rows(table, 1, count, 1)} ON CONFLICT DO NOTHING"]
         if table == "keyed" and may_update:
@@ -109,7 +112,7 @@ class Case:
         """Statements of which one fails, whatever the later ones do to its rows."""
         if self.may_update or self.table != "keyed":
             return ["SELECT 1 / 0"]
-        first, count = self.last_key + 1, self.pick(1, 2) * self.size
+        first, count = self.last_key + 1, self.pick(1, 3) * self.size
         taken = self.pick(self.rows("keyed", 1, count), self.rows("keyed", 0, count, key=f"{first} + k % {count}"))
         self.last_key += count
         return [taken, self.pick("DELETE FROM keyed", "DELETE FROM keyed", "TRUNCATE keyed", self.query())]
@@ -118,7 +121,11 @@ class Case:
         if self.is_isolated and self.size == SMALL and self.random.random() < 0.15:
             return [self.query() for _ in range(3)]
         statements, savepoints = [], 0
-        for _ in range(self.random.randint(1, 5)):
+        if self.size == LARGE and self.may_update and self.form != "block" and self.random.random() < 0.6:
+            # All rows have state 0, so a statement may match none until another has run.
+            pair = [f"DELETE FROM {self.table} {self.where()}", f"UPDATE {self.table} SET state = 1 - state"]
+            statements += self.pick(pair, pair, pair[::-1])
+        for _ in range(self.random.randint(1, 5 if self.size == SMALL else 3 - len(statements))):
             kind = self.random.random()
             if kind < 0.25:
                 statements += self.definitions(seed)
@@ -135,7 +142,9 @@ class Case:
                 savepoints += {"SAVEPOINT s": 1, "RELEASE s": -1}.get(statements[-1], 0)
         if self.size == LARGE:
             last = self.pick(self.table, self.table, "log")
-            statements += [self.insert(last, count) for count in self.pick([LARGE, LARGE], [2 * LARGE], [])]
+            statements += [
+                self.insert(last, count) for count in self.pick([2 * LARGE, LARGE], [2 * LARGE, LARGE], [3 * LARGE], [])
+            ]
             statements += ["ROLLBACK TO s"] * self.pick(0, savepoints > 0) + [self.write(self.may_update)]
         return statements + (self.failure() if self.random.random() < (0.1 if self.may_update else 0.5) else [])
 
@@ -145,6 +154,7 @@ class Case:
             self.rival = self.write(may_update=True)
         elif self.random.random() < 0.5:
             self.rival = f"UPDATE {self.table} SET hits = hits + 1 WHERE k <= 2"
+            self.statements[:0] = [self.add_hits("")] * self.may_update
         else:
             self.rival = f"DELETE FROM {self.table} WHERE k = 5 AND n = 7"
             self.setup.append(f"UPDATE {self.table} SET n = 7 WHERE k = 5")
@@ -225,7 +235,7 @@ def in_turn(postgres, case, order):
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEAMLINE_TRANSACTION_SEEDS", "1"))))
 @pytest.mark.parametrize("has_rival", [False, True], ids=["alone", "rival"])
-@pytest.mark.parametrize("size, count", [(SMALL, 100), (LARGE, 20)], ids=["small", "large"])
+@pytest.mark.parametrize("size, count", [(SMALL, 100), (LARGE, 30)], ids=["small", "large"])
 def test_transactions_come_out_as_in_postgres(launch, postgres, monkeypatch, size, count, has_rival, seed):
     monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
     cluster, differences, refusals = team.set_up(launch(workers=2, memory="128MiB")), [], 0

@@ -106,12 +106,6 @@ impl Held {
         !self.write_sets.is_empty() || !self.staging.is_empty()
     }
 
-    /// The same `commit`, whose reads are noted in its read set if it has one.
-    fn noting_reads(&self, commit: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
-        let reads @ Some(_) = self.reads.clone() else { return commit };
-        Arc::new(Overlay { catalog: commit.catalog().clone(), commit, tables: BTreeMap::new(), reads })
-    }
-
     /// The sinks that it has dropped, which keep their receiving tables until the commit.
     pub fn dropped_sinks(&self) -> Vec<Arc<Relation>> {
         let Some(Draft { base, catalog, .. }) = &self.draft else { return Vec::new() };
@@ -194,8 +188,8 @@ impl Held {
         written: Option<RelationId>,
     ) -> Result<Overlay> {
         let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
-        // Only the search for free serial numbers reads it, and that knows the transaction's keys.
-        if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
+        // Only the search for free serial numbers reads it, and that knows the transaction's keys, and needs no check.
+        if let Some(id) = written.filter(|&id| self.has_redefined(id) || self.reads.is_some()) {
             tables.insert(id, Table { bulk: Vec::new(), ..self.without_log(&catalog, id).await? });
         }
         for &id in read {
@@ -204,10 +198,10 @@ impl Held {
                 writes.statements_before_query = self.statements;
             }
             if self.has_changed(id) {
-                tables.insert(id, self.table(&catalog, id).await?);
+                tables.insert(id, Table { reads: self.reads.clone(), ..self.table(&catalog, id).await? });
             }
         }
-        Ok(Overlay { commit, catalog, tables, reads: None })
+        Ok(Overlay { commit, catalog, tables, reads: self.reads.clone() })
     }
 
     /// A table of the latest [`Self::catalog`], as the transaction sees it.

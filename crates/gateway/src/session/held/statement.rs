@@ -146,8 +146,6 @@ impl Session {
         if let (Statement::Declare { hold: true, .. }, Some(reads)) = (statement, &transaction.held.reads) {
             read.iter().for_each(|&relation| reads.note_whole(&commit, relation));
         }
-        // A statement without a query only looks for free serial numbers.
-        let commit = if read.is_empty() { commit } else { transaction.held.noting_reads(commit) };
         let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
         // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
         if transaction.block != Block::Outside
@@ -284,7 +282,8 @@ impl Session {
             Bulk::new(&dml, &table.relation, &table.layers, commit.catalog()).filter(|it| it.is_readable() && !shown);
         // An `ON CONFLICT` may have any number of keys, so it writes back the rows that it only reads.
         let is_isolated = held.reads.is_some();
-        let commit = if let Action::Insert { .. } = dml.action { commit } else { held.noting_reads(commit) };
+        let table =
+            Table { reads: held.reads.clone().filter(|_| !matches!(dml.action, Action::Insert { .. })), ..table };
         let answer = self.answer_to_recount(&dml);
         let running = async move {
             let executor = DmlExecutor { table: &table, snapshot: &commit, bytes_left };

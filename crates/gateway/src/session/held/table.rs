@@ -17,6 +17,7 @@ use seamline_sql::SqlCompiler;
 
 use super::bulk::{Bulk, too_large};
 use super::columns::{all_columns, key_columns, stored_types, upgrade};
+use super::read_set::ReadSet;
 use super::withdrawal::Withdrawal;
 
 /// The most keys that one read looks up.
@@ -37,6 +38,8 @@ pub struct Table {
     pub withdrawals: Vec<Withdrawal>,
     /// What the transaction has written.
     pub own: Arc<RowMap>,
+    /// Where its reads of committed rows are noted, if anywhere.
+    pub reads: Option<ReadSet>,
     pub recomputed: Recomputed,
     /// The columns whose values the transaction has computed from committed ones.
     pub computed_columns: BTreeSet<usize>,
@@ -88,6 +91,12 @@ impl Table {
             false => [&columns[..], &key, filter.as_ref().map_or(&[][..], Expr::columns)].concat(),
         };
         let fetched = Vec::from_iter(BTreeSet::from_iter(fetched));
+        if let Some(reads) = &self.reads {
+            // A filter that only the session applies still tells which committed rows matter, unless it sees other values.
+            let own_filter = filter.clone().filter(|_| !is_altered && !self.bulk.iter().any(Bulk::is_update));
+            let selection = Selection { filter: selection.filter.clone().or(own_filter), ..selection.clone() };
+            reads.note(snapshot, &Read { relation: stored, selection, columns: fetched.clone() });
+        }
         let place = |column| if needs_whole_rows { column } else { fetched.partition_point(|&other| other < column) };
         let [key, columns] = [key, columns].map(|columns| Vec::from_iter(columns.into_iter().map(place)));
         let (filter, this, committed) = (filter.map(|filter| filter.moved(place)), self.clone(), committed.clone());

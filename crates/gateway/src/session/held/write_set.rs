@@ -391,6 +391,7 @@ impl WriteSet {
             bulk: self.bulk().cloned().collect(),
             withdrawals: self.withdrawals().cloned().collect(),
             own: self.index.insert(index).rows.clone(),
+            reads: None,
             recomputed: self.recomputed.clone(),
             computed_columns: self.computed_columns.clone(),
         })
