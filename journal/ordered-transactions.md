@@ -53,4 +53,15 @@ So the session still has several forms for a statement. The fuzzer is what holds
 `tests/test_path_fuzz.py` runs random transactions here and in PostgreSQL: small and large; as strings, pipelines and blocks; with and without `UPDATE`; at both levels; with definitions, truncations,
 savepoints and failures. Beside a rival, answers and rows must be those of one of the two serial orders, so no timing can fail it. It was written before the redesign.
 
+Its first seed has 260 transactions, in four tests of under 40 s each. On `586a21a3` they find:
+
+- a `DELETE` that had matched nothing, run again after a later `UPDATE`. It shows as a conflict with no rival;
+- a row that two transactions both claim, as one then truncates or drops its table;
+- a failed pipeline that has committed its writes before a `CREATE INDEX`;
+- torn reads under `SERIALIZABLE`, a stale read before a write, and a stale `CREATE TABLE AS` before a `DROP`;
+- rows that were replaced without the right to `UPDATE`.
+
+On `c3fd426b` they find the dropped checks of free keys, and the needless refusals. The first of those finds needed a rule that pairs a large `UPDATE` with a `DELETE`, as pure chance missed it.
+That seed still misses the large `UPDATE ... FROM` that skipped rows, and the serial numbers after `ROLLBACK TO`. Its tables are too small for background searches. Each of those has a test of its own.
+
 The first build of the read set noted nothing before a transaction's first change, as an early return skipped the wrapper. Seven tests failed on it.
