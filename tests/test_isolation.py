@@ -151,6 +151,25 @@ def test_no_definition_removes_a_row_that_came_after_its_table_was_read(cluster)
             assert commits_after(cluster, [read, end], other) == commits, (read, end, other)
 
 
+def test_a_statement_that_could_run_at_once_keeps_the_reads_before_it(cluster):
+    cluster.sql("CREATE TABLE q (n int)", "CREATE INDEX i ON q (n)", "CREATE MATERIALIZED VIEW v AS SELECT 1 AS a")
+    for between in "CREATE INDEX IF NOT EXISTS i ON q (n)", "CREATE INDEX ON q (n)", "REFRESH MATERIALIZED VIEW v":
+        statements = ["SELECT * FROM q", between, "TRUNCATE q"]
+        assert not commits_after(cluster, statements, "INSERT INTO q VALUES (1)"), between
+        assert commits_after(cluster, statements, "FLUSH"), between
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 AS b"
+    assert commits_after(cluster, ["SELECT * FROM v", replace, "TRUNCATE q"], "FLUSH")
+
+
+@pytest.mark.parametrize("first", ["SELECT 1", "CREATE TABLE other (n int)"])
+def test_a_name_that_comes_to_mean_other_rows_is_a_conflict(cluster, first):
+    cluster.sql("CREATE TABLE q (n int); CREATE TABLE next (n int); CREATE TABLE log (n int)")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM q")
+    swap = "ALTER TABLE q RENAME TO old; ALTER TABLE next RENAME TO q"
+    for name, change in ("q", swap), ("v", "CREATE OR REPLACE VIEW v AS SELECT 1 AS n"):
+        assert not commits_after(cluster, [first, f"INSERT INTO log SELECT * FROM {name}"], change)
+
+
 #: Queries that read the rows of `t` in group 1, or what views make of those.
 READS = [
     "SELECT n FROM t WHERE k = 1",

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Upstream, refused, team, until
+from harness import Upstream, outcome, refused, team, until
 from harness.dumps import dump, restore
 from test_security import basic
 
@@ -94,6 +94,24 @@ def test_a_block_keeps_its_epoch_unless_its_own_right_is_revoked(cluster):
         else:
             assert ana.execute("SELECT * FROM m").fetchall() == [(1,)]
             assert all(ana.execute(query).fetchall() for query in system_views)
+
+
+def test_a_block_goes_by_the_latest_grants_whatever_has_become_of_its_view(cluster):
+    replace, revoke = "CREATE OR REPLACE MATERIALIZED VIEW s.m AS SELECT 2 AS id", "REVOKE SELECT ON {} FROM ana".format
+    for changes, may_read in [
+        (["REVOKE USAGE ON SCHEMA s FROM ana", "DROP SCHEMA s CASCADE"], False),
+        ([replace, "ALTER MATERIALIZED VIEW s.m RENAME TO n", revoke("s.n")], False),
+        ([replace, "ALTER SCHEMA s RENAME TO old", revoke("old.m")], False),
+        ([replace, "GRANT SELECT ON s.m TO analysts", revoke("s.m")], True),
+        ([revoke("s.m"), "GRANT SELECT ON s.m TO ana", "DROP SCHEMA s CASCADE"], True),
+    ]:
+        cluster.sql("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE MATERIALIZED VIEW s.m AS SELECT 1 AS id")
+        cluster.sql("GRANT USAGE ON SCHEMA s TO ana; GRANT SELECT ON s.m TO ana")
+        ana = team.log_in(cluster, "ana")
+        ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+        cluster.sql(*changes)
+        read = outcome(ana, "SELECT * FROM s.m")
+        assert (read.sqlstate or read.rows) == ([(b"1",)] if may_read else "42501"), changes
 
 
 def test_a_revoke_ends_a_drivers_cursor(cluster):

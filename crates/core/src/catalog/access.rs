@@ -81,20 +81,18 @@ impl Catalog {
 
     /// Its own relations and schemas, with the roles and grants of a `later` catalog. They decide who may go on reading.
     ///
-    /// A relation that is gone by then keeps its grants, but for those that have been revoked since, on it or under its name.
+    /// An object that is gone by then keeps the grants that have not been revoked. A relation also has those on its owner's next of that name.
     pub fn with_rights_of(&self, later: &Self) -> Self {
         let mut catalog = Self { users: later.users.clone(), acls: later.acls.clone(), ..self.clone() };
         for (id, gone) in self.iter().filter(|(id, it)| later.get(*id).is_none() && it.index().is_none()) {
             let object = Securable::Relation(id);
-            let mut acl = self.acl(&object).into_owned();
-            acl.grants.retain(|Grant { grantee, .. }| match later.revocations.since(&self.revocations) {
-                Some(mut all) => !all.any(|it| it.grantee == *grantee && (it.relation == id || it.name == gone.name)),
-                None => *grantee == acl.owner,
-            });
+            let mut acl = self.acl_of_gone(&object, later);
+            let heir = later.find(&gone.name).map(|(heir, _)| later.acl(&Securable::Relation(heir)));
+            acl.grants.extend(heir.filter(|it| it.owner == acl.owner).map(|it| it.grants.clone()).unwrap_or_default());
             catalog.set_acl(&object, &acl);
         }
         for gone in self.schemas().filter(|it| !later.has_schema(it)).map(|it| Securable::Schema(it.into())) {
-            catalog.set_acl(&gone, &self.acl(&gone));
+            catalog.set_acl(&gone, &self.acl_of_gone(&gone, later));
         }
         for (schema, to) in self.schemas_renamed_in(later) {
             Arc::make_mut(&mut catalog.schemas).insert(to.into());
@@ -167,17 +165,40 @@ impl Catalog {
         }
     }
 
-    /// Notes who is to lose `SELECT` on an object, as it gets this `new` list.
+    /// The list of an object that is `gone` from a `later` catalog, without those who have lost their right to read it. A newer
+    /// object may have replaced it under any name, so the revocations on those count too.
+    fn acl_of_gone(&self, gone: &Securable, later: &Self) -> Acl {
+        let concerns = |object: &Securable| match (object, gone) {
+            _ if object == gone => true,
+            (Securable::Relation(id), Securable::Relation(_)) => self.get(*id).is_none_or(|it| it.is_replacement()),
+            (Securable::Schema(name), Securable::Schema(_)) => !self.has_schema(name),
+            _ => false,
+        };
+        let mut acl = self.acl(gone).into_owned();
+        acl.grants.retain(|Grant { grantee, .. }| match later.revocations.since(&self.revocations) {
+            Some(mut all) => !all.any(|it| it.grantee == *grantee && concerns(&it.object)),
+            None => *grantee == acl.owner,
+        });
+        acl
+    }
+
+    /// Notes who is to lose or to regain the right to read an object, as it gets this `new` list.
     pub(super) fn note_revocations(&mut self, object: &Securable, new: &Acl) {
-        let &Securable::Relation(relation) = object else { return };
+        let right = match object {
+            Securable::Relation(_) => Privileges::SELECT,
+            Securable::Schema(_) => Privileges::USAGE,
+            _ => return,
+        };
+        // An admin needs no grant.
         let readers = |acl: &Acl| {
-            let grants = acl.grants.iter().filter(|it| !(it.privileges & Privileges::SELECT).is_empty());
+            let grants = acl.grants.iter().filter(|it| it.privileges.contains(right) && it.grantee != Principal::ADMIN);
             BTreeSet::from_iter(grants.map(|it| it.grantee.clone()))
         };
-        let name = self.get(relation).map(|it| it.name.clone()).unwrap_or_default();
-        // An admin needs no grant.
-        for grantee in (&readers(&self.acl(object)) - &readers(new)).into_iter().filter(|it| *it != Principal::ADMIN) {
-            Arc::make_mut(&mut self.revocations).push(Revocation { relation, name: name.clone(), grantee });
+        let (before, after) = (readers(&self.acl(object)), readers(new));
+        for grantee in before.symmetric_difference(&after) {
+            let revocation = Revocation { object: object.clone(), grantee: grantee.clone() };
+            let log = Arc::make_mut(&mut self.revocations);
+            if after.contains(grantee) { log.undo(&revocation) } else { log.push(revocation) }
         }
     }
 

@@ -9,12 +9,12 @@
 
 use std::sync::Arc;
 
-use seamline_core::cluster::Snapshot;
+use seamline_core::cluster::{Command, Snapshot};
 use seamline_core::{Result, SqlState};
 use seamline_sql::Statement;
 
 use super::pin::Pin;
-use super::{Block, Session};
+use super::{Block, Planned, Session};
 
 impl Session {
     /// Whether the running statement shares an isolated transaction with others, which may write.
@@ -24,7 +24,12 @@ impl Session {
     }
 
     /// Begins the read set if a statement needs one, and pins or lets go of its `snapshot`.
-    pub(super) fn isolate(&mut self, statement: &Statement, snapshot: &Arc<dyn Snapshot>) -> Result<()> {
+    pub(super) fn isolate(
+        &mut self,
+        Planned { statement, binding, .. }: &Planned,
+        tag: &str,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<()> {
         if !self.transaction().is_isolated() {
             return Ok(());
         }
@@ -37,8 +42,12 @@ impl Session {
             return Err(SqlState::NOT_SUPPORTED.error(message));
         }
         let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());
-        if queries || writes {
+        if queries {
+            transaction.held.note_names(binding, transaction.savepoints_made);
+        } else if writes {
             transaction.held.reads.get_or_insert_default();
+        } else if transaction.held.is_empty() && parts_a_string(statement, tag) {
+            transaction.held.reads = None;
         }
         // Its rows may be staged, and those are in no earlier epoch.
         if is_outside && (writes || matches!(statement, Statement::CreateTableAs(..)) || transaction.held.has_rows()) {
@@ -47,5 +56,14 @@ impl Session {
             transaction.pin.get_or_insert_with(|| Pin::new(snapshot.clone(), lifetime)).is_confirmed = true;
         }
         Ok(())
+    }
+}
+
+/// Whether the statements before and after this one are two transactions.
+fn parts_a_string(statement: &Statement, tag: &str) -> bool {
+    match statement {
+        Statement::CreateView(Command::Create { relation, .. }) => relation.index().is_none(),
+        Statement::CreateView(_) => true,
+        _ => tag == "FLUSH",
     }
 }

@@ -434,10 +434,15 @@ impl Session {
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
             // A string has committed what precedes a view, but not what precedes an index.
-            Statement::CreateView(command) if is_in_block || !self.transaction().held.is_empty() => {
+            Statement::CreateView(command) if is_in_block || !self.transaction().held.is_blank() => {
                 drop(snapshot);
                 interrupt.guard(Box::pin(self.hold_view(command.bound(binding)))).await?;
             }
+            // The leader would skip it, and its transaction could no longer be run again.
+            Statement::Command(Command::Refresh(view))
+                if !is_in_block
+                    && !self.transaction().held.is_blank()
+                    && snapshot.catalog().get(view).is_some_and(|it| it.is_ready()) => {}
             Statement::Command(Command::Refresh(view)) if !is_in_block => {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
                 drop(snapshot);

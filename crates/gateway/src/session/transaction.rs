@@ -121,9 +121,6 @@ impl Transaction {
     pub fn unpin_string(&mut self) {
         if self.block == Block::Outside {
             self.pin = None;
-            if self.held.is_empty() {
-                self.held.reads = None;
-            }
         }
     }
 

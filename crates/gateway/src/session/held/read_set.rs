@@ -14,6 +14,7 @@ use seamline_core::{Changes, Epoch, RelationId};
 use seamline_sql::Claim;
 
 use super::bulk::is_volatile;
+use super::{Change, Held};
 use crate::session::pin::Pin;
 
 /// Clones share the reads.
@@ -30,6 +31,18 @@ struct Reads {
     /// The commits that have been read.
     commits: BTreeMap<Epoch, Pin>,
     binding: Binding,
+}
+
+impl Held {
+    /// Has the commit check the `binding` of an isolated query, which came after so many `savepoints`. Its names must still
+    /// mean what it has read.
+    pub fn note_names(&mut self, binding: &Binding, savepoints: usize) {
+        let reads = self.reads.get_or_insert_default();
+        match self.commands {
+            0 => reads.0.lock().binding.merge(binding.clone()),
+            _ => self.changes.push((savepoints, Change::Write(binding.clone()))),
+        }
+    }
 }
 
 impl ReadSet {

@@ -39,7 +39,11 @@ impl Held {
                 return self.admit(rows, tag, catalog);
             }
             Statement::Command(Command::Flush) if self.is_implicit && tag == "FLUSH" => ("wait for a commit", true),
-            Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
+            Statement::Command(Command::Refresh(view))
+                if self.is_implicit && !catalog.get(*view).is_some_and(|it| it.is_ready()) =>
+            {
+                ("build a materialized view anew", true)
+            }
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
             Statement::CreateView(Command::Create { .. }) if !self.is_implicit && has_view => (AFTER_A_VIEW, true),
             Statement::CreateView(Command::Create { relation, .. })

@@ -43,7 +43,7 @@ impl Held {
 impl Session {
     /// Holds a block's creation of a view, or any transaction's of an index.
     pub(in crate::session) async fn hold_view(&mut self, mut command: Command) -> Result<()> {
-        if self.transaction().held.is_empty() {
+        if self.transaction().held.is_blank() {
             return self.hold_change(Change::CreateView(command)).await;
         }
         if self.block() == Block::Outside && !self.settings.background_ddl() {
