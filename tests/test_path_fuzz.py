@@ -17,7 +17,7 @@ import pytest
 from harness import in_background, team
 from harness.pipelines import answer, pipeline
 
-#: On a worker of 128 MiB, a session can't hold an update of so many rows, and holds two insertions of them but not three.
+#: On a worker of 128 MiB, a session holds two insertions of so many rows, but neither three nor one update.
 LARGE = 1500
 SMALL = 6
 PAD = "repeat('x', 4000)"
