@@ -65,3 +65,7 @@ On `c3fd426b` they find the dropped checks of free keys, and the needless refusa
 That seed still misses the large `UPDATE ... FROM` that skipped rows, and the serial numbers after `ROLLBACK TO`. Its tables are too small for background searches. Each of those has a test of its own.
 
 The first build of the read set noted nothing before a transaction's first change, as an early return skipped the wrapper. Seven tests failed on it.
+A later one missed the query of an `INSERT` on its own table. The fuzzer has no such statement; counters under load showed it, and it now has a test.
+
+A tester found two costs. A slow string reserved the table that it only read through 17 attempts that a stream doomed anyway, and writers waited 39 s; now only a quick one does. And a view of
+over 131,072 rows counted as a whole, which starved a first closing of 150 days; the bound is now that of one statement's rows.

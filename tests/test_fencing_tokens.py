@@ -54,3 +54,15 @@ def test_a_token_of_a_table_that_has_been_replaced_fences_nothing(launch):
         send(Stream(cluster, "log", SCHEMA, token=tokens[0]), 2, 666)
     send(successor, 2, 2)
     assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]
+
+
+def test_tokens_keep_their_order_on_a_table_that_has_given_out_none(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint)")
+    older, newer = (until(lambda: new_token(cluster), "it has a token") for _ in range(2))
+    cluster.sql("DROP TABLE log; CREATE TABLE log (n bigint)")
+    send(Stream(cluster, "log", SCHEMA, token=newer), 1, 1)
+    with pytest.raises(pa.ArrowException, match="has taken over"):
+        send(Stream(cluster, "log", SCHEMA, token=older), 2, 666)
+    send(Stream(cluster, "log", SCHEMA, token=until(lambda: new_token(cluster), "it has a token")), 2, 2)
+    assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]

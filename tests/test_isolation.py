@@ -180,6 +180,7 @@ READS = [
     "SELECT * FROM sums WHERE g < 2",
     "SELECT * FROM copies WHERE g < 2",
     "INSERT INTO log SELECT total FROM sums WHERE g < 2",
+    "INSERT INTO t SELECT -2, 9, max(n) FROM t WHERE g = 1",
     "UPDATE log SET n = (SELECT max(n) FROM t WHERE g < 2)",
 ]
 
@@ -240,3 +241,28 @@ def test_a_write_with_a_query_is_not_starved_by_other_writers(cluster):
         is_done.set()
     for writer in writers:
         writer.result()
+
+
+def test_only_the_rows_that_were_read_of_a_large_view_count(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 300000) n", "CREATE TABLE log (n bigint)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    for n, commits in (0, True), (1, False):
+        statements = ["INSERT INTO log SELECT sum(n) FROM v WHERE n > 0"]
+        assert commits_after(cluster, statements, f"INSERT INTO t VALUES ({n})") == commits
+
+
+def test_a_slow_reader_reserves_nothing_against_writers(launch):
+    """With the table reserved, it would commit, and the writer would have waited for a whole attempt."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int); CREATE TABLE log (n bigint)")
+    string = "INSERT INTO log SELECT count(*) FROM t; SELECT pg_sleep(3)"
+    with cluster.connect() as reader, cluster.connect() as writer:
+        reader.execute("SET default_transaction_isolation = serializable")
+        reading, times = in_background(tags, reader, string), [time.monotonic()]
+        while times[-1] < times[0] + 10:
+            writer.execute("INSERT INTO t VALUES (1)")
+            times.append(time.monotonic())
+        reader.cancel()
+        reading.result()
+    assert max(after - before for before, after in itertools.pairwise(times)) < 3

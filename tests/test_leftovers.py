@@ -1,8 +1,9 @@
 """A temporary table goes with its session, however that ends."""
 
 import signal
+import time
 
-from harness import patiently, until
+from harness import known_issue, patiently, shows_bug, until
 from test_backup import seamline
 
 
@@ -22,3 +23,17 @@ def test_a_restore_leaves_no_temporary_table(launch, tmp_path):
     seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")
     copy = launch(store=tmp_path / "store", workers=1)
     until(lambda: not patiently(copy.sql, "SELECT name FROM seamline.storage"), "its rows are gone")
+
+
+@known_issue("a worker that starts sweeps away a paused one's temporary tables", strict=False)
+def test_a_paused_worker_keeps_its_temporary_tables_while_another_starts(launch):
+    cluster = launch(workers=3)
+    with cluster.connect(2) as session:
+        session.execute("CREATE TEMP TABLE scratch AS SELECT 1 AS n")
+        with cluster.paused(cluster.workers[2]):
+            patiently(cluster.sql, "FLUSH")
+            cluster.restart(cluster.workers[1].name)
+            time.sleep(26)
+        patiently(cluster.sql, "FLUSH")
+        with shows_bug("55000"):
+            patiently(session.execute, "SELECT * FROM scratch")

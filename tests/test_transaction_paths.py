@@ -312,3 +312,8 @@ def test_a_string_that_fails_has_not_refreshed_a_followed_table(stack, launch):
         cluster.sql("SET background_ddl = on", "REFRESH TABLE f; SELECT 1 / 0")
     assert not failure.value.diag.message_detail
     assert cluster.sql("SELECT * FROM f") == cluster.sql("REFRESH TABLE f; SELECT 1", "SELECT * FROM f") == [(7,)]
+    for between in "REFRESH TABLE f", "BEGIN; SAVEPOINT s; SELECT * FROM f; ROLLBACK TO s; COMMIT":
+        cluster.sql(f"REFRESH TABLE f; {between}; SELECT * FROM f")
+    upstream.sql("ALTER TABLE f ADD n int")
+    cluster.sql("SET default_transaction_isolation = serializable", "SELECT id FROM f; ALTER TABLE f ADD n int")
+    assert cluster.sql("SELECT * FROM f") == [(7, None)]

@@ -107,7 +107,7 @@ impl Writer<'_> {
         Ok(selectors.map(|selectors| (changes.applied_to(&self.state.trace(rows_of(table))), selectors)))
     }
 
-    /// No search follows a view's changes, so a large one can only be looked up in.
+    /// No search follows a view's changes, so it is scanned, if it has no more rows than one statement may change.
     fn in_view(&self, &Read { relation, ref selection, .. }: &Read, resolved: &Resolved) -> Result<Finder> {
         let mut trace = self.state.trace(rows_of(relation));
         let mut selector = Selector::new(selection, trace.layout(), self.exchange.ownership.partition_count());
@@ -118,7 +118,8 @@ impl Writer<'_> {
             trace = self.state.trace(pending_of(relation)).plus(&[stored]);
             selector = selector.finalizing(Some(finalizer));
         }
-        let is_large = selector.keys.is_none() && trace.stored_rows() > self.host.tuning.search_rows;
+        let is_large =
+            selector.keys.is_none() && trace.stored_rows() > trace.rows_in(self.host.tuning.dml_bytes) as u64;
         if is_large || self.is_outdated(relation, resolved) {
             Err(concurrent_update())
         } else {

@@ -117,7 +117,8 @@ impl Reservations {
             add(table, &layout.nothing().project(&key))?;
             steps.iter().try_for_each(|step| add(table, &step.rows.project(&key)))?;
         }
-        for Seen { read, .. } in &share.reads {
+        // A lifetime is over twice an attempt. One that outlasts the streams' pause might only keep all other writers waiting in vain.
+        for Seen { read, .. } in share.reads.iter().filter(|_| lifetime <= 2 * MAX_PAUSE) {
             let is_table = catalog.get(read.relation).is_some_and(|it| it.view().is_none());
             match pinned_keys(&read.selection, state.trace(rows_of(read.relation)).layout(), MAX_ROWS as usize) {
                 Some(rows) if is_table => add(read.relation, &rows)?,

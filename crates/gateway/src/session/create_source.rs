@@ -167,7 +167,7 @@ impl Session {
         let is_held = self.holds_changes();
         if !is_held {
             self.command(command, interrupt).await?;
-        } else if is_recopy && !self.transaction().held.has_touched_source(catalog, id) {
+        } else if is_recopy && self.transaction().held.may_recopy(catalog, id) {
             interrupt.guard(self.hold_change(Change::Command(command))).await?;
             self.transaction().held.note_recopy(id);
         } else {

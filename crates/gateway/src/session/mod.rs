@@ -311,6 +311,9 @@ impl Session {
             if *control == Control::DiscardAll && (follows_others || !parsed.is_alone()) {
                 return Err(SqlState::ACTIVE_TRANSACTION.error(format!("{tag} cannot run inside a transaction block")));
             }
+            if let Control::Begin(_) = control {
+                self.transaction().held.check_no_recopies()?;
+            }
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
@@ -449,15 +452,16 @@ impl Session {
                 self.command(Command::Refresh(view).bound(binding), interrupt).await?;
                 interrupt.guard(self.await_backfill(view, &name)).await.map_err(unless_refused)?;
             }
-            Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
-                interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
-            }
             Statement::Command(command)
-                if let Some(table) = seamline_connectors::needs_copy(&command, snapshot.catalog()) =>
+                if (!is_held || self.is_last && !is_in_block && self.transaction().held.is_empty())
+                    && let Some(table) = seamline_connectors::needs_copy(&command, snapshot.catalog()) =>
             {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 self.add_followed_columns(table, command, &catalog, binding, interrupt).await?;
+            }
+            Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
+                interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
             }
             Statement::Command(command) => {
                 drop(snapshot);

@@ -47,6 +47,8 @@ const MAX_OVERLAP: Duration = Duration::from_millis(400);
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A fencing token is an epoch, followed by a counter of so many bits.
 const TOKEN_COUNTER_BITS: u32 = 12;
+/// Marks the latest token of a table that has given out none: the newest that a stream has brought from a table that it replaced.
+const ADOPTED: u64 = 1 << 63;
 
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
@@ -202,10 +204,7 @@ impl Shared {
             let position = positions.entry(key.clone()).or_insert(first);
             if !is_outdated(token, position.token) && stream >= position.newest_stream {
                 position.newest_stream = stream;
-                if token == Token::Wanted {
-                    // No other table, and no other history of this one, is likely to give out the same.
-                    position.token = (position.token + 1).max(snapshot.commit.epoch.0 << TOKEN_COUNTER_BITS);
-                }
+                position.token = token_after(position.token, token, snapshot.commit.epoch);
             }
             position.clone()
         };
@@ -216,7 +215,7 @@ impl Shared {
         drop(undecided.lock().await);
         let page = assignment.producers.positions.lock()[&key].offset.clone();
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
-        if token == Token::Wanted {
+        if token == Token::Wanted || !is_own(latest) && latest != committed {
             commit_token(&assignment, &key).await?;
         }
         let opened = Opened { admitted: page.last, token: latest };
@@ -263,7 +262,22 @@ impl Shared {
 }
 
 fn is_outdated(token: Token, latest: u64) -> bool {
-    matches!(token, Token::Held(held) if latest > 0 && held != latest)
+    let Token::Held(held) = token else { return false };
+    if is_own(latest) { held != latest } else { held < latest & !ADOPTED }
+}
+
+/// Whether a table's `latest` token is one that it has given out.
+fn is_own(latest: u64) -> bool {
+    (1..ADOPTED).contains(&latest)
+}
+
+/// What its `latest` token becomes at an `epoch`, as a stream that is not outdated opens with this `token`.
+fn token_after(latest: u64, token: Token, epoch: Epoch) -> u64 {
+    match token {
+        Token::Wanted => (epoch.0 << TOKEN_COUNTER_BITS).max(if is_own(latest) { latest + 1 } else { 1 }),
+        Token::Held(held) if !is_own(latest) => held | ADOPTED,
+        _ => latest,
+    }
 }
 
 fn taken_over(producer: &str) -> Error {

@@ -53,7 +53,8 @@ async fn other_rows_under_an_uncommitted_offset_are_refused_with_the_batches_beh
         let refusals: Vec<_> = stream.send_all(batches).map(|it| it.err().map(|error| error.state)).collect().await;
         assert_eq!(refusals, [None, Some(SqlState::INVALID_ARGUMENT), Some(SqlState::INVALID_ARGUMENT)]);
     }
-    assert_eq!(b.next_offset(TABLE, "p", Duration::ZERO).await, Ok((301, 1)));
+    let (offset, token) = b.next_offset(TABLE, "p", Duration::ZERO).await.unwrap();
+    assert_eq!((offset, token > 0), (301, true));
     assert_eq!(rows(&a).await, Vec::from_iter(1..=300));
 }
 

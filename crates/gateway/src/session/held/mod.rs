@@ -124,6 +124,18 @@ impl Held {
         self.recopies.push((table, self.changes.len() - 1));
     }
 
+    /// Whether another copy of a followed `table` could be made before its other changes are committed.
+    pub fn may_recopy(&self, catalog: &Catalog, table: RelationId) -> bool {
+        let is_repeat =
+            self.sources.is_empty() && self.recopies.last() == Some(&(table, self.changes.len().wrapping_sub(1)));
+        is_repeat || !self.has_touched_source(catalog, table)
+    }
+
+    /// Fails if it has such changes. They must precede a block, which could not roll them back once a statement has needed them.
+    pub fn check_no_recopies(&self) -> Result<()> {
+        if self.recopies.is_empty() { Ok(()) } else { Err(needs_recopies()) }
+    }
+
     /// Gives up those changes, if a statement has failed with `error` because it can't wait for them until the commit.
     pub fn take_recopies(&mut self, error: &Error) -> Vec<(RelationId, Command)> {
         if *error != needs_recopies() {
@@ -189,7 +201,7 @@ impl Held {
     ) -> Result<Overlay> {
         let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
         // Only the search for free serial numbers reads it, and that knows the transaction's keys, and needs no check.
-        if let Some(id) = written.filter(|&id| self.has_redefined(id) || self.reads.is_some()) {
+        if let Some(id) = written.filter(|&id| self.has_redefined(id) || self.reads.is_some() && !read.contains(&id)) {
             tables.insert(id, Table { bulk: Vec::new(), ..self.without_log(&catalog, id).await? });
         }
         for &id in read {

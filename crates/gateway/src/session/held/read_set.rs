@@ -9,7 +9,7 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::write::{Digest, RowMap, Seen};
+use seamline_core::write::{Digest, Seen};
 use seamline_core::{Changes, Epoch, RelationId};
 use seamline_sql::Claim;
 
@@ -99,7 +99,7 @@ async fn digest(commit: &Pin, read: &Read, bytes_left: &mut usize) -> Option<Dig
     let (mut digest, mut left) = (Digest::default(), *bytes_left);
     while let Some(batch) = batches.try_next().await.ok()? {
         let rows = Changes::of(&batch, 1);
-        left = left.checked_sub(rows.bytes() + rows.len() * RowMap::BYTES_PER_ROW)?;
+        left = left.checked_sub(rows.bytes())?;
         digest.add(&rows, read.columns.len()).ok()?;
     }
     *bytes_left = left;

@@ -17,7 +17,7 @@ use super::read_set::ReadSet;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
-use super::{Change, Held, needs_recopies, refusal};
+use super::{Change, Held, refusal};
 use crate::session::{Block, Place, Session};
 
 impl Held {
@@ -75,9 +75,7 @@ impl Held {
             }
             _ => return Ok(()),
         };
-        if !self.recopies.is_empty() {
-            return Err(needs_recopies());
-        }
+        self.check_no_recopies()?;
         let has_changed_data = !self.write_sets.is_empty() || self.draft.as_ref().is_some_and(|it| it.has_changed_data);
         match self.is_implicit && (may_commit_data || !has_changed_data) {
             true => Err(SqlState::POSTPONED.error(what)),
