@@ -311,6 +311,9 @@ impl Session {
             if *control == Control::DiscardAll && (follows_others || !parsed.is_alone()) {
                 return Err(SqlState::ACTIVE_TRANSACTION.error(format!("{tag} cannot run inside a transaction block")));
             }
+            if let Control::Begin(_) = control {
+                self.transaction().held.check_no_recopies()?;
+            }
             self.recent = None;
             return self.control(control, tag, interrupt).await;
         }
@@ -434,25 +437,31 @@ impl Session {
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
             // A string has committed what precedes a view, but not what precedes an index.
-            Statement::CreateView(command) if is_in_block || !self.transaction().held.is_empty() => {
+            Statement::CreateView(command) if is_in_block || !self.transaction().held.is_blank() => {
                 drop(snapshot);
                 interrupt.guard(Box::pin(self.hold_view(command.bound(binding)))).await?;
             }
+            // The leader would skip it, and its transaction could no longer be run again.
+            Statement::Command(Command::Refresh(view))
+                if !is_in_block
+                    && !self.transaction().held.is_blank()
+                    && snapshot.catalog().get(view).is_some_and(|it| it.is_ready()) => {}
             Statement::Command(Command::Refresh(view)) if !is_in_block => {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
                 drop(snapshot);
                 self.command(Command::Refresh(view).bound(binding), interrupt).await?;
                 interrupt.guard(self.await_backfill(view, &name)).await.map_err(unless_refused)?;
             }
-            Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
-                interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
-            }
             Statement::Command(command)
-                if let Some(table) = seamline_connectors::needs_copy(&command, snapshot.catalog()) =>
+                if (!is_held || self.is_last && !is_in_block && self.transaction().held.is_empty())
+                    && let Some(table) = seamline_connectors::needs_copy(&command, snapshot.catalog()) =>
             {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
                 self.add_followed_columns(table, command, &catalog, binding, interrupt).await?;
+            }
+            Statement::Command(command) if is_held && !self.runs_at_once(&command) => {
+                interrupt.guard(self.hold_change(Change::Command(command.bound(binding)))).await?;
             }
             Statement::Command(command) => {
                 drop(snapshot);
