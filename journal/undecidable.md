@@ -35,6 +35,7 @@ the error would refuse that history too. This lists those pairs, and the cases t
 | It sends nothing for `ADD COLUMN ... DEFAULT` | the column was added, and then got its default | a new snapshot |
 | Without schemas, it sends a default for NULL, [and two more](debezium.md#what-stays-silent) | the row has that value | schemas, and `replace.null.with.default=false` |
 | It omits a large `inet[]`, whose only message was compacted away | a `text[]` that is NULL | `REPLICA IDENTITY FULL` |
+| An earlier release added a column behind its field, and those messages have expired | it was added in time | adding columns first |
 | A broker's disk [damages a batch's offset](bugs/kafka-batch-unchecked.md) | the batch lies there, behind a gap | a file system with checksums |
 | A topic is restored, and [trimmed to the table's offset](bugs/kafka-history-behind-a-deleted-message.md) | a quiet topic whose messages have expired | `REFRESH TABLE` after a restore |
 | A restored topic's differing messages are compacted away | the original's were | the same |

@@ -173,6 +173,7 @@ def test_large_arrays_in_messages_just_like_flattened_events_turn_null_once_that
     rows = [({"id": id}, {"id": id, "a": a}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
     table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
     table.send(*(({"id": 4}, {"id": 4, "a": a}) for a in ([1], None)), tombstone(4), partition=1)
+    table.send(*(({"id": 5}, {"a": a}) for a in ([1], None)), tombstone(5), partition=1)
     (reason,) = table.reasons()
     assert "If Debezium doesn't write this topic" in reason
     table.check_blocked()

@@ -109,8 +109,9 @@ def test_a_repeated_deletion_blocks_nothing_though_a_later_commit_wrote_first(to
         ([(10, 10, 1), (11, 11, 1)], {}),
         ([(10, 10, 1), (11, 11, 1), (11, 12, 1), (12, 11, 1)], {}),
         ([(10, 10, 1), (11, 11, 1), (11, 11, 1)], {"z": 5}),
+        ([(10, 10, 1), (12, 12, 1)], {"z": 5}),
     ],
-    ids=["one holder", "an index of two columns", "an index with a column that isn't listed"],
+    ids=["one holder", "an index of two columns", "an index with a column that isn't listed", "an unlisted index"],
 )
 def test_without_schemas_a_made_up_default_does_not_hide_a_made_up_key(topic, rows, unlisted):
     events = Debezium(schemas=False)

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import patiently, until
+from harness import known_issue, patiently, shows_bug, until
 from harness.kafka import Topic
 from harness.releases import previous_release
 
@@ -38,3 +38,43 @@ def test_only_a_column_that_lacks_values_of_its_topic_fails_after_an_upgrade(lau
         topic.restart()
     patiently(cluster.sql, "REFRESH TABLE t")
     assert cluster.value("SELECT late FROM t WHERE id = 1") == 1
+
+
+def test_a_value_that_another_partition_has_removed_is_not_missed(launch, mock):
+    with previous_release():
+        topic = Topic(cluster := launch(workers=1), mock)
+        topic.follow("id int PRIMARY KEY")
+        cluster.sql("ALTER TABLE t ADD n int")
+        for id, n, partition in (1, 5, 0), (1, None, 1), (2, 5, 1), (2, None, 0):
+            topic.send({"id": id, "n": n}, partition=partition)
+        cluster.kill()
+    cluster.start()
+    assert verdict(cluster, "SELECT n FROM t") == [(None,)] * 2
+
+
+def test_many_ignored_fields_fail_no_column_that_a_refresh_has_filled(launch, mock):
+    with previous_release():
+        topic = Topic(cluster := launch(workers=1), mock)
+        topic.follow("id int")
+        cluster.kill()
+    cluster.start()
+    topic.send({"id": 1, "n": 1})
+    cluster.sql("ALTER TABLE t ADD n int", "REFRESH TABLE t")
+    topic.send({"id": 2, "n": 2} | {f"other{it}": 0 for it in range(300)})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, 1), (2, 2)]
+
+
+@known_issue("an added column's missing values go unnoticed if their messages expired before the upgrade")
+def test_a_column_that_lacks_expired_values_is_not_served(launch, mock):
+    with previous_release():
+        topic = Topic(cluster := launch(workers=1), mock)
+        topic.follow("id int")
+        topic.send({"id": 1, "n": 1})
+        cluster.sql("ALTER TABLE t ADD n int")
+        topic.send({"id": 2, "n": 2})
+        cluster.kill()
+    mock.trim("t", 1)
+    cluster.start()
+    outcome = verdict(cluster, "SELECT n FROM t WHERE id = 1")
+    with shows_bug():
+        assert outcome != [(None,)]

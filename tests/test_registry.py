@@ -173,3 +173,12 @@ def test_an_id_that_is_reused_while_the_registry_cannot_be_asked_misreads_no_mes
     await_offsets(cluster, {"t/0": 1})
     with shows_bug():
         assert cluster.sql("SELECT * FROM t") != [(7, 50)] * 2
+
+
+def test_a_refresh_misreads_no_message_whose_id_was_reused(cluster, registry, read):
+    old, new, message = FORMATS["avro"]
+    registry.register(old, "t-value")
+    read("avro", message)
+    registry.entries[0] = new
+    with refused("22000", "has given its id to another schema"):
+        cluster.sql("REFRESH TABLE t", "SELECT * FROM t")

@@ -11,3 +11,5 @@
 - **Cost.** One more read of the topic and the table, and further ones if the keys exceed an eighth of `--memory`. Meanwhile those columns and their
   views are unreadable.
 - **Tests.** `test_only_a_column_that_lacks_values_of_its_topic_fails_after_an_upgrade`.
+- **What failed.** A tester had sound columns fail: when a key had moved between partitions, and when many unread fields came after a refresh. Both are
+  mended: `test_a_value_that_another_partition_has_removed_is_not_missed`, `test_many_ignored_fields_fail_no_column_that_a_refresh_has_filled`.

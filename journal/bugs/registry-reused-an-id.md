@@ -10,3 +10,4 @@
 - **Cost.** About five requests a second for each schema in use, more in a backlog, and up to 200 ms of delay.
 - **Tests.** `test_an_id_that_is_reused_while_the_cluster_is_down_misreads_no_older_message`,
   `test_a_reused_id_is_noticed_with_the_very_next_message`.
+- **What failed.** At first `REFRESH TABLE` forgot the digests with the offsets, as a tester showed: `test_a_refresh_misreads_no_message_whose_id_was_reused`.

@@ -35,8 +35,8 @@ const BATCH_BYTES: usize = 1 << 20;
 struct Tally {
     /// How many more values the topic has than the table.
     surplus: i64,
-    /// In a keyed table, the partition whose last message of this key has given a value.
-    partition: Option<i32>,
+    /// In a keyed table, the highest timestamp of the key's messages, and the partition that has it.
+    latest: Option<(Option<i64>, i32)>,
     /// The column, once a stored row has been found to be NULL there.
     null_in: Option<usize>,
 }
@@ -77,22 +77,26 @@ pub async fn find_unread(
 
 fn count_messages(topic: &Topic, ranges: &Ranges, target: &Target, ledger: &mut Ledger<Tally>) -> Result<()> {
     let mut decoder = Decoder::new(target.clone(), &topic.brokers.settings, History::default(), RowSizes::default())?;
+    let may_move = target.relation.merges_partitions() && ranges.len() > 1;
     let mut count = |Decoded { replay, stamps, .. }| {
         each_cell(target, &replay.put.rows, |cell, row, column| {
             let has_value =
                 replay.put.rows.column(column).is_valid(row) || replay.unchanged.binary_search(&(row, column)).is_ok();
-            let tally = if has_value { ledger.entry(cell, Tally::default) } else { ledger.entries.get_mut(&cell) };
-            let (Some(tally), (partition, _)) = (tally, stamps[row].place) else { return };
-            let replaces = tally.partition.take_if(|earlier| *earlier == partition).is_some();
-            tally.surplus += i64::from(has_value) - i64::from(replaces);
-            if has_value && !target.key().is_empty() {
-                tally.partition = Some(partition);
+            // A NULL matters before any value has come only if it may outrank one in another partition.
+            let matters = has_value || may_move || ledger.entries.contains_key(&cell);
+            let Some(tally) = matters.then(|| ledger.entry(cell, Tally::default)).flatten() else { return };
+            let own @ (_, partition) = (stamps[row].timestamp_ms, stamps[row].place.0);
+            tally.latest = tally.latest.max(Some(own));
+            if target.key().is_empty() {
+                tally.surplus += i64::from(has_value);
+            } else if tally.latest.is_some_and(|(_, deciding)| deciding == partition) {
+                tally.surplus = i64::from(has_value);
             }
         })
     };
-    topic.read(ranges, |Found { partition, offset, key, value, .. }| {
+    topic.read(ranges, |Found { partition, offset, timestamp_ms, key, value, .. }| {
         if offset < ranges[&partition].end {
-            decoder.take(Message { partition, offset, key, value, ..Message::default() });
+            decoder.take(Message { partition, offset, timestamp_ms, key, value, ..Message::default() });
         }
         if decoder.bytes() < BATCH_BYTES { Ok(()) } else { count(decoder.finish()?) }
     })?;

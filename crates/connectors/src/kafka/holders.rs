@@ -23,14 +23,13 @@ pub fn has_values(types: &[Type], values: &[(usize, String)]) -> impl Fn(&[Array
 }
 
 /// Whether some of these values may be those of a unique index in another row than the one that the row `deletion` of `put` meets.
-/// That row has a set of them which no other has; unless the index `may_have_more_columns`. It scans the table.
+/// That row has a set of them which no other has. It scans the table.
 pub async fn name_another_row(
     snapshot: &dyn Snapshot,
     table: &Relation,
     put: &Put,
     deletion: usize,
     values: &[(usize, String)],
-    may_have_more_columns: bool,
 ) -> Result<bool> {
     let types = Vec::from_iter(table.columns.iter().map(Type::of));
     let tests = Vec::from_iter(values.chunks(1).map(|value| has_values(&types, value)));
@@ -40,7 +39,7 @@ pub async fn name_another_row(
     let mut note = |columns: &[ArrayRef], row: usize, key: &[u8]| {
         let is_other = key != keys.row(deletion).data();
         let set = sets.entry(tests.iter().map(|holds| holds(columns, row)).collect());
-        set.and_modify(|identifies| *identifies &= is_other && may_have_more_columns).or_insert(is_other);
+        set.and_modify(|identifies| *identifies = false).or_insert(is_other);
     };
     for row in (0..deletion).rev() {
         if written.insert(keys.row(row).data().into()) && !put.deletes[row] {

@@ -140,13 +140,13 @@ impl<'a> Replaced<'a> {
     async fn find_made_up(&mut self, snapshot: &dyn Snapshot) -> Result<()> {
         let put = &self.replay.put;
         for (&row, expectation) in self.expectations {
-            let Expectation::Row { values, may_be_defaults: true, has_more_fields, .. } = expectation else { continue };
+            let Expectation::Row { values, may_be_defaults: true, .. } = expectation else { continue };
             let differs = |columns: &[ArrayRef], row| !has_values(&self.types, values)(columns, row);
             let meets_other_row = match (0..row).rfind(|&earlier| self.key(earlier) == self.key(row)) {
                 Some(earlier) => !put.deletes[earlier] && differs(put.rows.columns(), earlier),
                 None => self.values[self.key(row)].as_ref().is_some_and(|stored| differs(stored, 0)),
             };
-            if meets_other_row && !name_another_row(snapshot, self.table, put, row, values, *has_more_fields).await? {
+            if meets_other_row && !name_another_row(snapshot, self.table, put, row, values).await? {
                 self.made_up.push(row);
             }
         }

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use super::brokers::{Brokers, Offsets};
 use super::consumer::{Consumer, ConsumerEvent};
 use super::decode::{Decoded, Decoder};
-use super::format::{History, IN_KEY_CHANGE};
+use super::format::{Digests, History, IN_KEY_CHANGE};
 use super::gaps::BEHIND_GAP;
 use super::history_token::{LastRead, LastReads};
 use super::lag::LagMeter;
@@ -68,7 +68,8 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
     let (mut settings, epoch): (Settings, _) = (job.vault.open(&source.settings)?, snapshot.epoch());
     // Other columns, like other options, have the rejects decoded again.
     settings.revision ^= u64::from(relation.evolution.version);
-    let session = Session { job, table, relation: &relation, source, settings, epoch };
+    let schemas = known_schemas(&*snapshot, table, &settings).await?;
+    let session = Session { job, table, relation: &relation, source, settings, schemas, epoch };
     let work = async {
         if relation.failure().is_some() {
             drop(snapshot);
@@ -97,12 +98,24 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
     }
 }
 
+/// The schemas that ids have stood for. They outlast a refresh, which reads the same messages again.
+async fn known_schemas(snapshot: &dyn Snapshot, table: RelationId, settings: &Settings) -> Result<[Digests; 2]> {
+    if settings.serialization.registry().is_none() {
+        return Ok(Default::default());
+    }
+    let reads: Vec<LastRead> =
+        offsets(snapshot, table).await?.into_values().map(LastRead::try_from).collect::<Result<_>>()?;
+    let current = reads.iter().filter(|read| read.registry_revision == settings.registry_revision);
+    Ok(History::merged(current.map(|read| &read.events)).schemas)
+}
+
 struct Session<'a> {
     job: &'a Job,
     table: RelationId,
     relation: &'a Arc<Relation>,
     source: &'a Source,
     settings: Settings,
+    schemas: [Digests; 2],
     /// When the table was so.
     epoch: Epoch,
 }
@@ -285,7 +298,8 @@ impl Session<'_> {
 
     /// A decoder for what follows these offsets.
     fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
-        let history = History::merged(offsets.values().map(|read| &read.events));
+        let mut history = History::merged(offsets.values().map(|read| &read.events));
+        history.schemas.clone_from(&self.schemas);
         Decoder::new(self.target(), &self.settings, history, self.job.source_writer.row_sizes())
     }
 

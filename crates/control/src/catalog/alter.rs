@@ -152,7 +152,7 @@ pub(super) fn alter_source(
         {
             Vec::new()
         } else {
-            new.unread_fields = Some(UnreadFields::default());
+            (new.unread_fields, new.has_checked_columns) = (Some(UnreadFields::default()), true);
             vec![id, new.attached.unwrap_or(rejects_of(id))]
         };
         definitions.extend(emptied.into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));

@@ -20,14 +20,7 @@ pub enum Expectation {
     NoRow,
     /// The row with its key has these values, by column. It `is_new` if this transaction has inserted one.
     /// The values `may_be_defaults`, which Debezium makes up for columns that the log lacks, and which only a schema shows.
-    /// The event `has_more_fields` if the table lacks some of its columns.
-    Row {
-        values: Vec<(usize, String)>,
-        may_be_absent: bool,
-        may_be_defaults: bool,
-        has_more_fields: bool,
-        is_new: bool,
-    },
+    Row { values: Vec<(usize, String)>, may_be_absent: bool, may_be_defaults: bool, is_new: bool },
 }
 
 /// Finds the expectations of one table's events.
@@ -83,8 +76,7 @@ impl Expectations {
         (has_other_identity || is_new).then(|| Expectation::Row {
             values: logged().filter_map(|it| Some((it, before.text(it).ok()?.into_owned()))).collect(),
             may_be_absent: self.may_lack_rows,
-            may_be_defaults: has_other_identity && !before.has_schema(),
-            has_more_fields: before.unmatched_bytes() > 0,
+            may_be_defaults: has_other_identity && !before.has_schema() && !before.has_unmatched_value(),
             is_new: !has_other_identity,
         })
     }

@@ -24,7 +24,7 @@ mod upsert;
 mod value;
 
 pub use self::arrays::{VALUE_HEADER_BYTES, may_be_toasted};
-pub use self::binary::{Recheck, Serialization, UsedSchema};
+pub use self::binary::{Digests, Recheck, Serialization, UsedSchema};
 pub use self::debezium::{Effect, IN_KEY_CHANGE};
 pub use self::expectation::Expectation;
 pub use self::history::History;

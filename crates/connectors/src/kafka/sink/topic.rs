@@ -32,6 +32,7 @@ pub type Ranges = BTreeMap<i32, Range<u64>>;
 pub struct Found<'a> {
     pub partition: i32,
     pub offset: u64,
+    pub timestamp_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     /// Its [`SINK_HEADER`].
@@ -180,6 +181,7 @@ impl Reached {
             return visit(self.pass(Found {
                 partition,
                 offset,
+                timestamp_ms: message.timestamp().to_millis(),
                 key: message.key(),
                 value: message.payload(),
                 signature,
@@ -189,7 +191,14 @@ impl Reached {
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
             let Unpacked::Message(message) = next else { return Err(unreadable("a message is too large".into())) };
             let (offset, signature) = (message.offset() as u64, None);
-            visit(self.pass(Found { partition, offset, key: message.key(), value: message.payload(), signature }))?;
+            visit(self.pass(Found {
+                partition,
+                offset,
+                timestamp_ms: message.timestamp().to_millis(),
+                key: message.key(),
+                value: message.payload(),
+                signature,
+            }))?;
         }
         Ok(())
     }
