@@ -205,7 +205,7 @@ impl Leader {
                 self.announce_live_peers(&mut out);
             }
             Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
-            Event::Symptom(symptom) => self.stall.own_symptom = symptom,
+            Event::Symptom(symptom) => self.stall.note_symptom(symptom),
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
@@ -257,7 +257,7 @@ impl Leader {
 
         // A leader that is cut off from the log, or from all workers, keeps quiet, so that a standby takes over.
         // That would do no better if the leader's requests succeed, or fail for most workers too.
-        let ails_alone = self.stall.own_symptom.as_ref().is_some_and(|it| !self.roster.health.ails_most(it.probe));
+        let ails_alone = self.stall.ailing_requests.is_some_and(|it| !self.roster.health.ails_most(it));
         let timeout = if ails_alone { LOG_TIMEOUT } else { gate::MAX_BLOCKAGE };
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,

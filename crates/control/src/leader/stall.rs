@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::leader::roster::Roster;
-use crate::message::Suspicion;
+use crate::message::{Probe, Suspicion};
 use crate::{Action, LinkId, PROMISED_STALENESS};
 
 /// A shorter wait is no reason for a stall, as commits may be set to come seldom.
@@ -41,12 +41,20 @@ pub(crate) struct Stall {
     pub(crate) failure: Option<String>,
     /// See [`Event::Symptom`](crate::Event::Symptom).
     pub(crate) own_symptom: Option<Suspicion>,
+    /// The kind of request that has last shown one since the last commit. Each slow request shows none in its first second.
+    pub(crate) ailing_requests: Option<Probe>,
 }
 
 impl Stall {
     /// Notes that a commit has come, or that none is wanted.
     pub(crate) fn end(&mut self, now: Duration) {
         (self.since, self.told_at, self.failure) = (now, now, None);
+        self.ailing_requests = None;
+    }
+
+    pub(crate) fn note_symptom(&mut self, symptom: Option<Suspicion>) {
+        self.ailing_requests = symptom.as_ref().map(|it| it.probe).or(self.ailing_requests);
+        self.own_symptom = symptom;
     }
 
     /// For how long a commit has been wanted.

@@ -187,6 +187,16 @@ fn a_leader_whose_requests_succeed_has_twenty_seconds_for_a_commit() {
 }
 
 #[test]
+fn a_leader_whose_every_request_takes_two_seconds_stays_quiet_between_their_symptoms() {
+    let mut story = Story::running(true);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(1_000);
+    for _ in 0..5 {
+        story.wait(1_000).happen(symptom(Probe::object(0), "it is overdue")).wait(1_000).happen(Event::Symptom(None));
+    }
+    assert_eq!(story.reassured_at.as_millis(), 2_900);
+}
+
+#[test]
 fn a_leader_holds_on_for_longer_if_most_workers_have_trouble_with_the_same_service() {
     let store = Probe::object(0);
     for (own, workers, last_word) in
