@@ -84,6 +84,13 @@ fn fail_or_requeue(
     states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
 }
 
+/// Queues the views that were readable until a worker refused their work, once every member has more memory than the smallest
+/// had then. A worker's limits follow its memory, so a small one fails no view for good.
+fn retry_with_more_memory(catalog: &Catalog, least_memory_bytes: u64) -> impl Iterator<Item = Definition> {
+    let may_fit = move |view: &View| view.refused_with_bytes.is_some_and(|bytes| bytes.get() < least_memory_bytes);
+    catalog.views().filter(move |(_, view)| may_fit(view)).map(|(id, _)| Definition::SetState(id, ViewState::Queued))
+}
+
 /// The cluster's condition when all workers have run an epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Conditions {
@@ -104,6 +111,8 @@ pub(crate) struct Conditions {
     pub(crate) keeps_reserve: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
     pub(crate) counts: bool,
+    /// The `--memory` of the smallest member.
+    pub(crate) least_memory_bytes: u64,
 }
 
 /// What is to happen to views at the next barrier.
@@ -157,6 +166,8 @@ struct Build {
     eta: Eta,
     headway: Headway,
     wait: Wait,
+    /// When its backfill started, if views had been shed by then.
+    started_in_overload: Option<Duration>,
 }
 
 impl Build {
@@ -197,6 +208,7 @@ impl Builds {
         let store_free_bytes = store_free_bytes.map(|free| self.free_space.observe(conditions.now, free, stored_bytes));
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut refusals = Vec::new();
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -257,8 +269,18 @@ impl Builds {
                 false => {}
             }
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
-            if let Some(error) = hopeless.or(build.wait.refusal(is_new, !is_ready)) {
+            let needs_time = was_shed || waiting_rows > 0 || !is_paused && build.rows_scanned < build.rows_total;
+            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && self.load.is_overloaded();
+            let overload =
+                build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);
+            if let Some(error) =
+                hopeless.or(overload.map(|_| waits::overloaded())).or(build.wait.refusal(is_new, !is_ready))
+            {
                 build.wait = Wait::default();
+                let is_workers = error.state == SqlState::REFUSED && parts.iter().any(|part| part.hopeless.is_some());
+                if is_workers && !is_new && catalog.get(id).is_some_and(|view| view.is_named()) {
+                    refusals.push(Definition::NoteRefusal(id, conditions.least_memory_bytes));
+                }
                 stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
             } else if build.wait.has_outlasted_its_backlog() {
                 build.wait = Wait::default();
@@ -289,10 +311,12 @@ impl Builds {
             }
         }
         steps.definitions.extend(self.retry(conditions.now, catalog));
+        steps.definitions.extend(retry_with_more_memory(catalog, conditions.least_memory_bytes));
         if !stuck.is_empty() || !outdated.is_empty() {
             let mut after = catalog.clone();
             steps.definitions.iter().for_each(|definition| after.apply(definition));
             steps.definitions.extend(fail_or_requeue(&after, &stuck, outdated));
+            steps.definitions.extend(refusals);
         }
         steps
     }
@@ -311,7 +335,11 @@ impl Builds {
         self.load.is_recovering = conditions.is_recovering;
         self.load.pass(conditions.elapsed);
         let shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
-        self.load.set_displaced(shed.map(|part| part.view).filter(|&view| !self.is_new(view)).collect());
+        let displaced = BTreeSet::from_iter(shed.map(|part| part.view).filter(|&view| !self.is_new(view)));
+        let parts = reports.iter().flat_map(|report| &report.builds).filter(|part| displaced.contains(&part.view));
+        let waiting_rows = parts.map(|part| part.waiting_rows).sum();
+        self.load.set_displaced(displaced);
+        self.load.note_displaced_backlog(conditions.elapsed, waiting_rows);
         let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };
         // A view that has got through its trial is in no report, and may yet be shed.
         for view in self.load.trial().views.difference(trailing) {
@@ -344,8 +372,9 @@ impl Builds {
     }
 
     /// Notes that a view's backfill starts from nothing.
-    pub(crate) fn start_over(&mut self, view: RelationId) {
-        self.builds.entry(view).and_modify(|build| build.headway = Headway::default());
+    pub(crate) fn start_over(&mut self, now: Duration, view: RelationId) {
+        let build = self.builds.entry(view).or_default();
+        (build.headway, build.started_in_overload) = (Headway::default(), self.load.has_displaced().then_some(now));
     }
 
     /// Forgets the views that `catalog` doesn't have.
@@ -362,8 +391,7 @@ impl Builds {
         }
         for (&id, build) in &mut self.builds {
             if catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none() {
-                (build.is_new, build.is_rebuild) = (false, false);
-                build.wait.restart();
+                (build.is_new, build.is_rebuild, build.wait) = (false, false, Wait::default());
             }
         }
     }
