@@ -134,7 +134,10 @@ impl Bucket {
             (_, Ok(Some(sound))) => (OBJECTS, sound),
             (first, second) => return first.and(second).map(|_| false),
         };
-        self.put_back(folder, extents[0], sound).await;
+        // A copy that can't be verified whole may have been garbled on its way here, and is only better than none.
+        if is_whole(&sound, extents[0]) || !self.has_file(folder, name).await? {
+            self.put_back(folder, extents[0], sound).await;
+        }
         Ok(true)
     }
 
