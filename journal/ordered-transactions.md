@@ -22,7 +22,7 @@ the refusals of bulk statements and loads after other writes.
 
 ### Reads
 
-A serializable transaction reads through a snapshot that notes each read (`gateway/session/held/read_set`). Queries, subqueries, `CREATE TABLE AS` and the searches of `UPDATE` and `DELETE` all
+A serializable transaction notes each read of committed rows (`gateway/session/held/read_set`). Queries, subqueries, `CREATE TABLE AS` and the searches of `UPDATE` and `DELETE` all
 pass there, below the transaction's own rows and columns. `gateway/session/isolation` decides whether there is a read set, and the held statements ask only that.
 
 The owners first see whether the relation has changed at all. If it has, they repeat the read and compare digests. A read that is too large for that counts for its whole relation, as
@@ -53,4 +53,19 @@ So the session still has several forms for a statement. The fuzzer is what holds
 `tests/test_path_fuzz.py` runs random transactions here and in PostgreSQL: small and large; as strings, pipelines and blocks; with and without `UPDATE`; at both levels; with definitions, truncations,
 savepoints and failures. Beside a rival, answers and rows must be those of one of the two serial orders, so no timing can fail it. It was written before the redesign.
 
+Its first seed has 260 transactions, in four tests of under 40 s each. On `586a21a3` they find:
+
+- a `DELETE` that had matched nothing, run again after a later `UPDATE`. It shows as a conflict with no rival;
+- a row that two transactions both claim, as one then truncates or drops its table;
+- a failed pipeline that has committed its writes before a `CREATE INDEX`;
+- torn reads under `SERIALIZABLE`, a stale read before a write, and a stale `CREATE TABLE AS` before a `DROP`;
+- rows that were replaced without the right to `UPDATE`.
+
+On `c3fd426b` they find the dropped checks of free keys, and the needless refusals. The first of those finds needed a rule that pairs a large `UPDATE` with a `DELETE`, as pure chance missed it.
+That seed still misses the large `UPDATE ... FROM` that skipped rows, and the serial numbers after `ROLLBACK TO`. Its tables are too small for background searches. Each of those has a test of its own.
+
 The first build of the read set noted nothing before a transaction's first change, as an early return skipped the wrapper. Seven tests failed on it.
+A later one missed the query of an `INSERT` on its own table. The fuzzer has no such statement; counters under load showed it, and it now has a test.
+
+A tester found two costs. A slow string reserved the table that it only read through 17 attempts that a stream doomed anyway, and writers waited 39 s; now only a quick one does. And a view of
+over 131,072 rows counted as a whole, which starved a first closing of 150 days; the bound is now that of one statement's rows.

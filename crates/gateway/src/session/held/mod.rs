@@ -106,12 +106,6 @@ impl Held {
         !self.write_sets.is_empty() || !self.staging.is_empty()
     }
 
-    /// The same `commit`, whose reads are noted in its read set if it has one.
-    fn noting_reads(&self, commit: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
-        let reads @ Some(_) = self.reads.clone() else { return commit };
-        Arc::new(Overlay { catalog: commit.catalog().clone(), commit, tables: BTreeMap::new(), reads })
-    }
-
     /// The sinks that it has dropped, which keep their receiving tables until the commit.
     pub fn dropped_sinks(&self) -> Vec<Arc<Relation>> {
         let Some(Draft { base, catalog, .. }) = &self.draft else { return Vec::new() };
@@ -128,6 +122,18 @@ impl Held {
     /// Notes that its last change has a followed `table` copied again.
     pub fn note_recopy(&mut self, table: RelationId) {
         self.recopies.push((table, self.changes.len() - 1));
+    }
+
+    /// Whether another copy of a followed `table` could be made before its other changes are committed.
+    pub fn may_recopy(&self, catalog: &Catalog, table: RelationId) -> bool {
+        let is_repeat =
+            self.sources.is_empty() && self.recopies.last() == Some(&(table, self.changes.len().wrapping_sub(1)));
+        is_repeat || !self.has_touched_source(catalog, table)
+    }
+
+    /// Fails if it has such changes. They must precede a block, which could not roll them back once a statement has needed them.
+    pub fn check_no_recopies(&self) -> Result<()> {
+        if self.recopies.is_empty() { Ok(()) } else { Err(needs_recopies()) }
     }
 
     /// Gives up those changes, if a statement has failed with `error` because it can't wait for them until the commit.
@@ -194,8 +200,8 @@ impl Held {
         written: Option<RelationId>,
     ) -> Result<Overlay> {
         let (catalog, mut tables) = (self.catalog(commit.catalog()).await?, BTreeMap::new());
-        // Only the search for free serial numbers reads it, and that knows the transaction's keys.
-        if let Some(id) = written.filter(|&id| self.has_redefined(id)) {
+        // Only the search for free serial numbers reads it, and that knows the transaction's keys, and needs no check.
+        if let Some(id) = written.filter(|&id| self.has_redefined(id) || self.reads.is_some() && !read.contains(&id)) {
             tables.insert(id, Table { bulk: Vec::new(), ..self.without_log(&catalog, id).await? });
         }
         for &id in read {
@@ -204,10 +210,10 @@ impl Held {
                 writes.statements_before_query = self.statements;
             }
             if self.has_changed(id) {
-                tables.insert(id, self.table(&catalog, id).await?);
+                tables.insert(id, Table { reads: self.reads.clone(), ..self.table(&catalog, id).await? });
             }
         }
-        Ok(Overlay { commit, catalog, tables, reads: None })
+        Ok(Overlay { commit, catalog, tables, reads: self.reads.clone() })
     }
 
     /// A table of the latest [`Self::catalog`], as the transaction sees it.
