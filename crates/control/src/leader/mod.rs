@@ -404,7 +404,10 @@ impl Leader {
                 self.change_members(now, &self.roster.candidates(), out);
             }
             ToLeader::SecondHomeIsCold => node.cold_until = now + COLD_FOR,
-            ToLeader::Drain => node.draining = true,
+            ToLeader::Drain => {
+                node.draining = true;
+                self.roster.note_smallest();
+            }
             ToLeader::Warmed(ticket, warmth) => {
                 self.handover.warmed(link, ticket, warmth);
                 self.change_members(now, &self.roster.candidates(), out);
@@ -509,6 +512,7 @@ impl Leader {
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
         let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0))).collect();
         let largest_workers = LargestWorkers::among(&sizes, self.commit.as_ref().map(|it| &it.largest_workers));
+        let least_memory_bytes = nodes.clone().filter_map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         let members = (&self.roster.names(&links)[..], &ownership);
         self.rebalance_at = (!self.placer.is_balanced(members)).then(|| now + self.settings.rebalance_after);
@@ -523,6 +527,8 @@ impl Leader {
             skipped_epochs,
             suspects_damage,
             largest_workers,
+            smallest_workers: self.roster.smallest.clone(),
+            least_memory_bytes,
             pace: self.pace.clone(),
             producer_rates: self.recovery.producer_rates(),
         };
@@ -613,7 +619,8 @@ impl Leader {
                         waited >= *wait
                             || commit.members.iter().all(|it| is_back(&it.name) || self.silent.contains(&it.name))
                     }
-                    None => candidates >= self.settings.expected_workers,
+                    // One that has come and been left out is not waited for, as in any other cluster.
+                    None => self.roster.links(Role::Worker).len() >= self.settings.expected_workers,
                 };
                 if (gathered || at_once) && waited >= TICK * self.attempts.min(20) {
                     self.generation = Generation(self.generation.0 + 1);
