@@ -61,19 +61,35 @@ def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_b
         assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
 
 
-def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused(launch):
-    cluster = loaded(launch, 1.8, stopped := threading.Event())
+def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused_at_once(launch):
+    cluster = loaded(launch, 1.5, stopped := threading.Event())
     until(lambda: trailing(cluster) and staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
     time.sleep(20)
     shed = trailing(cluster)
     assert VIEWS[-1] in shed and VIEWS[0] not in shed
     assert cluster.value("SELECT max(staleness_seconds) FROM seamline.views") > PROMISE_S
     with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '90s'")
+        connection.execute("SET statement_timeout = '30s'")
         assert outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}").sqlstate == "53000"
+        connection.execute("CREATE TABLE tiny (n int); INSERT INTO tiny SELECT generate_series(1, 1000)")
+        connection.execute("CREATE MATERIALIZED VIEW small AS SELECT n % 10, count(*) FROM tiny GROUP BY 1")
     stopped.set()
     until(lambda: not trailing(cluster), "all views are back")
     assert cluster.sql(f"SELECT * FROM {VIEWS[-1]} EXCEPT {query(VIEWS[-1])}") == []
+
+
+def test_a_load_that_never_fitted_sheds_no_view_of_another_table(launch):
+    cluster = loaded(launch, 0.2)
+    rows = cluster.value("SELECT max(n) FROM events WHERE at > 0") + 1
+    cluster.sql(
+        "CREATE TABLE other (n bigint, at float8)",
+        f"CREATE MATERIALIZED VIEW young AS {query('v0').replace('events', 'other')}",
+    )
+    batch = pa.record_batch({"n": range(5 * rows), "at": [0.0] * 5 * rows})
+    stream_steadily(cluster, "other", lambda _: batch, 10)
+    time.sleep(6)
+    stream_steadily(cluster, "events", lambda _: batch, 15, producer="burst")
+    assert "young" not in until(lambda: trailing(cluster), "some views trail")
 
 
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.

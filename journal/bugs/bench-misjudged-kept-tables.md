@@ -29,7 +29,7 @@ the statement did (`node/worker/snapshots.rs`), and no way around that was found
 on three workers, over 243 restarts and 17,228 epochs, each compared with the highest epoch that any client had seen before it began (`0a942d44`, with the log in a folder).
 
 Four more drills of that size, on crowded cores, had their first run killed as the restart ended, so that the second had to judge. The oracle of `0a942d44` gave `exact=false` in both of its drills.
-The present one, on the present engine, gave `exact=true` in both of its own, one of which had been 72 s stale. Five rolling restarts that [one run judged](../disturbances.md) were exact too.
+The present one, on the present engine, gave `exact=true` in both of its own, one of which had been 72 s stale. Four rolling restarts that [one run judged](../disturbances.md) were exact too.
 
 **Proven:** this mistake gives that verdict in that drill, on views that are right. **Not proven:** that it was the cause in the two original runs, whose logs are gone.
 

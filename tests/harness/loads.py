@@ -58,10 +58,14 @@ def slowed(worker, speed, period_s=0.02):
         pausing.result()
 
 
-def stream_steadily(cluster, table, batch_at, per_second, stopped=None):
+def stream_steadily(cluster, table, batch_at, per_second, stopped=None, **options):
     """Sends `batch_at(offset)` on a fixed schedule, until the cluster ends or the event `stopped` is set. Returns a
     function that tells by how many seconds the table is behind that schedule."""
-    stream, stopped, began = Stream(cluster, table, batch_at(0).schema), stopped or threading.Event(), time.monotonic()
+    stream, stopped, began = (
+        Stream(cluster, table, batch_at(0).schema, **options),
+        stopped or threading.Event(),
+        time.monotonic(),
+    )
     cluster.clients.callback(stopped.set)
 
     def send():

@@ -124,6 +124,8 @@ pub struct EpochReport {
     pub offered_cost: f64,
     /// By those rates, the age of the oldest rows that it has left waiting in their producers.
     pub backlog: Duration,
+    /// The tables whose rates are only claimed: the cluster has never kept up with them.
+    pub claiming: Vec<RelationId>,
     /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was short and no trial.
     pub view_times: Vec<(RelationId, Duration)>,
     /// How long the last steps of the views that joined took, which no later epoch repeats.

@@ -269,7 +269,7 @@ impl Builds {
                 false => {}
             }
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
-            let needs_time = was_shed || waiting_rows > 0 || !is_paused && build.rows_scanned < build.rows_total;
+            let needs_time = is_behind && !self.load.is_negligible(waiting_rows);
             let finds_no_room = is_new && !view.has_had_capacity() && needs_time && self.load.is_overloaded();
             let overload =
                 build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);

@@ -15,7 +15,7 @@
 //!   writers waiting is judged by what it would have taken with their rows, so backpressure hides no overload.
 //! * **Reservation.** The spare time is kept for the views that were shed, for as long as they use it to get nearer. If none does,
 //!   it is not spare time that they lack, and new views may have it.
-//! * **Refusal.** While they lose ground on a busy cluster, it is *overloaded*, and a view that starts then is refused at once.
+//! * **Refusal.** While they lose ground on a busy cluster, it is *overloaded*, and a view that starts then is refused once it is behind.
 //!
 //! [`waits`] says for how long a view may stay out.
 
@@ -81,6 +81,8 @@ pub(crate) struct Load {
     last_needed: Duration,
     /// The first, with the time of the views that were stopped in it, or entered.
     last_length: Duration,
+    /// How many changes that epoch made to tables.
+    last_row_count: u64,
     /// Whether that epoch left no reserve, be it for a flood.
     was_full: bool,
     /// For how much longer data epochs must be empty until the cluster is [quiet](Self::is_quiet).
@@ -154,6 +156,11 @@ impl Load {
         self.losing_for >= RESERVATION && self.steady > SAFE_LOAD.midpoint(MAX_LOAD)
     }
 
+    /// Whether so many waiting `rows` are next to nothing beside those of a data epoch.
+    pub(crate) fn is_negligible(&self, rows: u64) -> bool {
+        rows <= self.last_row_count / u64::from(NEGLIGIBLE_PART)
+    }
+
     /// Whether any view trails for having been shed.
     pub(crate) fn has_displaced(&self) -> bool {
         !self.displaced.is_empty()
@@ -219,8 +226,8 @@ impl Load {
         catalog: &Catalog,
         trailing: &BTreeSet<RelationId>,
     ) -> Vec<RelationId> {
-        let has_changes = reports.iter().any(|report| report.row_count > 0);
-        self.busy_for = if has_changes { MAX_PERIOD } else { self.busy_for.saturating_sub(period) };
+        self.last_row_count = reports.iter().map(|report| report.row_count).sum();
+        self.busy_for = if self.last_row_count > 0 { MAX_PERIOD } else { self.busy_for.saturating_sub(period) };
         let (lacks_reserve, is_congested) =
             (share(took, slot) > MAX_LOAD, reports.iter().any(EpochReport::is_congested));
         self.was_full = lacks_reserve || is_congested;
@@ -254,7 +261,14 @@ impl Load {
         let is_late =
             took_before + took + backlog > 2 * EPOCH_DEADLINE || is_draining && took_before.min(took) > MAX_PERIOD;
         let must_shed = is_late && needed_before.min(needed) > MAX_PERIOD && !self.is_recovering;
-        let excess = |length| choose(needed, length, &times, catalog);
+        // A rate that has never fitted displaces only its own table's views. The others go only if epochs really are too long.
+        let claiming = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.claiming));
+        let is_claimant =
+            |view| claiming.is_empty() || catalog.with_all_upstream(view).iter().any(|it| claiming.contains(it));
+        let excess = |length| {
+            choose(needed, length, &times, catalog, is_claimant)
+                .or_else(|| choose(needed, length, &times, catalog, |_| took > EPOCH_DEADLINE))
+        };
         let mut shed = if must_shed { excess(MAX_PERIOD.mul_f64(MAX_LOAD)) } else { None }.unwrap_or_default();
         // The next epoch may take twice as long, if a slowdown has begun late in this one.
         let is_at_risk =
@@ -302,11 +316,12 @@ fn choose(
     length: Duration,
     times: &BTreeMap<RelationId, Duration>,
     catalog: &Catalog,
+    may_go: impl Fn(RelationId) -> bool,
 ) -> Option<Vec<RelationId>> {
     let negligible = times.values().sum::<Duration>() / (NEGLIGIBLE_PART * times.len().max(1) as u32);
     let mut shed = Vec::new();
     for view in by_rank(catalog).into_iter().rev() {
-        let Some(&time) = times.get(&view).filter(|&&time| time > negligible) else { continue };
+        let Some(&time) = times.get(&view).filter(|&&time| time > negligible && may_go(view)) else { continue };
         shed.push(view);
         took = took.saturating_sub(time);
         if took <= length {

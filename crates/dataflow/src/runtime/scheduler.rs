@@ -209,9 +209,10 @@ impl Scheduler {
         let is_shed = move |id: &RelationId| views[id].overrun() == Some(Overrun::Overload);
         let needs_room = move |id: &RelationId| is_shed(id) || views[id].overrun().is_none();
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
-        // Steps of a lower rank keep none out, as the executor has them wait.
+        // Steps of a lower rank keep none out, as the executor has them wait. A new view that would wait so takes a turn instead.
         let has_slot = move |&(rank, id): &(usize, _)| {
-            let ranked = || self.running.iter().filter(|it| it.rank.is_some() && (is_shed(&id) || !is_shed(&it.view)));
+            let ranked =
+                || self.running.iter().filter(|it| it.rank.is_some() && !(is_urgent(&id) && is_shed(&it.view)));
             let (max_ahead, max_in_all) = match is_shed(&id) {
                 true => (self.max_returning_steps() * 3 / 4, self.max_returning_steps()),
                 false => (self.max_urgent_steps(), 2 * self.max_own_steps()),
@@ -238,9 +239,9 @@ impl Scheduler {
     }
 
     /// The steps of views that were shed are short, and none is started during an epoch. On a busy worker, an epoch's waits for
-    /// its peers are most of the idle time. So as many are queued as memory allows, or those views would never gain.
+    /// its peers are most of the idle time. So as many are queued as memory allows beside the turns, or those views would never gain.
     fn max_returning_steps(&self) -> usize {
-        self.steps_that_fit().min(MAX_CONCURRENT_STEPS).max(self.max_own_steps())
+        self.steps_that_fit().min(MAX_CONCURRENT_STEPS).saturating_sub(self.max_own_steps()).max(self.max_own_steps())
     }
 
     fn is_urgent(&self, build: &Build) -> bool {

@@ -102,6 +102,7 @@ impl CreditGate {
             // Shedding is for the sake of the views that stay.
             let max_claim = taken_rate * quota.readers.saturating_sub(1).min(MAX_OVERLOAD) as f64;
             let rate = if claimed <= max_claim { claimed.max(steady) } else { steady };
+            report.claiming.extend((rate > steady).then_some(table));
             let in_deadline = |rate: f64| rate * EPOCH_DEADLINE.as_secs_f64();
             report.cost += quota.share_per_row * rows;
             report.steady_cost += quota.share_per_row * rows.min(in_deadline(rate));
