@@ -75,9 +75,12 @@ One run each, side by side on cores of their own, with the flags of the drills.
 | --- | --: | --- |
 | `load-steps`, at `--capacity 500000` | 2.6 | All 16 views were ready. This machine takes twice that capacity. |
 | `heavy-load-control` | **168** | In a minute, 70% of the measured capacity had become all of it. Seven views were shed, and three were still out two minutes later; then 40 were. It was stopped. |
+| the same, with a compiler on its cores | **226** | Exact, but it caught up only at rest. |
+| `overload` | | Stopped as it began, for want of time. |
 
 ## What remains
 
 - A shed view catches up alone, without the work that it shares in an epoch. Near capacity, it therefore may not return.
 - One epoch's work is still unbounded in the ways that [the known issues](../docs/known-issues.md#the-five-seconds) list.
 - A view whose rows take over 10 µs each can be stopped for its own cost as an overload begins, whatever its rank.
+- In one of two runs, nothing was shed when a second producer overloaded a table. That was not traced. A claim is measured once, from a few batches, which two producers may make uneven.

@@ -78,18 +78,39 @@ def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_ref
     assert cluster.sql(f"SELECT * FROM {VIEWS[-1]} EXCEPT {query(VIEWS[-1])}") == []
 
 
-def test_a_load_that_never_fitted_sheds_no_view_of_another_table(launch):
-    cluster = loaded(launch, 0.2)
+def burst_beside_a_young_view(launch, is_sole_producer):
+    """A cluster whose `events` have just begun to bring 1.5 times its capacity. `young` reads another table."""
+    cluster = loaded(launch, 0.2, stopped := threading.Event())
     rows = cluster.value("SELECT max(n) FROM events WHERE at > 0") + 1
     cluster.sql(
         "CREATE TABLE other (n bigint, at float8)",
         f"CREATE MATERIALIZED VIEW young AS {query('v0').replace('events', 'other')}",
     )
-    batch = pa.record_batch({"n": range(5 * rows), "at": [0.0] * 5 * rows})
-    stream_steadily(cluster, "other", lambda _: batch, 10)
+
+    def batch_at(offset):
+        return pa.record_batch({"n": range(5 * rows), "at": [float(offset)] * 5 * rows})
+
+    stream_steadily(cluster, "other", batch_at, 10)
+    if is_sole_producer:
+        stopped.set()
     time.sleep(6)
-    stream_steadily(cluster, "events", lambda _: batch, 15, producer="burst")
+    stream_steadily(cluster, "events", batch_at, 15, producer="burst")
+    return cluster
+
+
+def test_a_load_that_never_fitted_sheds_no_view_of_another_table(launch):
+    cluster = burst_beside_a_young_view(launch, is_sole_producer=True)
     assert "young" not in until(lambda: trailing(cluster), "some views trail")
+
+
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS")
+@known_issue("an overload whose first pace is misjudged counts as a flood", strict=False)
+def test_views_are_shed_for_a_second_producer_that_overloads_their_table(launch):
+    cluster = burst_beside_a_young_view(launch, is_sole_producer=False)
+    time.sleep(30)
+    shed = trailing(cluster)
+    with shows_bug():
+        assert shed
 
 
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.
