@@ -21,6 +21,7 @@ from harness import refused, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
 from harness.kafka import Mock
+from harness.loads import USUAL
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 from test_subscribe import Subscriber
 
@@ -314,6 +315,22 @@ def test_a_file_whose_reads_hang_fails_its_statements_and_serves_again_once_it_i
             (copy := cluster.folder / "copy").write_bytes(content)
             copy.replace(path)
         until(lambda: read() is None, "it can be read again")
+
+
+def test_a_file_that_hangs_under_a_backfill_stops_no_other_view(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, word text)", "CREATE TABLE other (n int)")
+    cluster.sql("INSERT INTO cold SELECT n, md5(n::text) FROM generate_series(1, 500000) n", "FLUSH")
+    time.sleep(3)  # Merges end, so that the largest file is no garbage.
+    cluster.sql("INSERT INTO other VALUES (1)")
+    cluster.kill()
+    cluster.wipe_node_folders()
+    largest = max(cluster.files("store/objects"), key=lambda file: file.stat().st_size)
+    largest.unlink(), os.mkfifo(largest)
+    cluster.start()
+    cluster.create_view("stuck", "SELECT count(*) FROM cold WHERE word LIKE '%0%'")
+    time.sleep(5)
+    cluster.sql("SET statement_timeout = '30s'", "CREATE MATERIALIZED VIEW small AS SELECT sum(n) FROM other")
 
 
 def test_silence_that_singles_no_object_out_is_not_taken_for_damage(stack, launch):

@@ -9,11 +9,12 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::write::{Digest, RowMap, Seen};
+use seamline_core::write::{Digest, Seen};
 use seamline_core::{Changes, Epoch, RelationId};
 use seamline_sql::Claim;
 
 use super::bulk::is_volatile;
+use super::{Change, Held};
 use crate::session::pin::Pin;
 
 /// Clones share the reads.
@@ -30,6 +31,18 @@ struct Reads {
     /// The commits that have been read.
     commits: BTreeMap<Epoch, Pin>,
     binding: Binding,
+}
+
+impl Held {
+    /// Has the commit check the `binding` of an isolated query, which came after so many `savepoints`. Its names must still
+    /// mean what it has read.
+    pub fn note_names(&mut self, binding: &Binding, savepoints: usize) {
+        let reads = self.reads.get_or_insert_default();
+        match self.commands {
+            0 => reads.0.lock().binding.merge(binding.clone()),
+            _ => self.changes.push((savepoints, Change::Write(binding.clone()))),
+        }
+    }
 }
 
 impl ReadSet {
@@ -86,7 +99,7 @@ async fn digest(commit: &Pin, read: &Read, bytes_left: &mut usize) -> Option<Dig
     let (mut digest, mut left) = (Digest::default(), *bytes_left);
     while let Some(batch) = batches.try_next().await.ok()? {
         let rows = Changes::of(&batch, 1);
-        left = left.checked_sub(rows.bytes() + rows.len() * RowMap::BYTES_PER_ROW)?;
+        left = left.checked_sub(rows.bytes())?;
         digest.add(&rows, read.columns.len()).ok()?;
     }
     *bytes_left = left;

@@ -17,7 +17,7 @@ use super::read_set::ReadSet;
 use super::table::Table;
 use super::views::AFTER_A_VIEW;
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
-use super::{Change, Held, needs_recopies, refusal};
+use super::{Change, Held, refusal};
 use crate::session::{Block, Place, Session};
 
 impl Held {
@@ -39,7 +39,11 @@ impl Held {
                 return self.admit(rows, tag, catalog);
             }
             Statement::Command(Command::Flush) if self.is_implicit && tag == "FLUSH" => ("wait for a commit", true),
-            Statement::Command(Command::Refresh(_)) if self.is_implicit => ("build a materialized view anew", true),
+            Statement::Command(Command::Refresh(view))
+                if self.is_implicit && !catalog.get(*view).is_some_and(|it| it.is_ready()) =>
+            {
+                ("build a materialized view anew", true)
+            }
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
             Statement::CreateView(Command::Create { .. }) if !self.is_implicit && has_view => (AFTER_A_VIEW, true),
             Statement::CreateView(Command::Create { relation, .. })
@@ -71,9 +75,7 @@ impl Held {
             }
             _ => return Ok(()),
         };
-        if !self.recopies.is_empty() {
-            return Err(needs_recopies());
-        }
+        self.check_no_recopies()?;
         let has_changed_data = !self.write_sets.is_empty() || self.draft.as_ref().is_some_and(|it| it.has_changed_data);
         match self.is_implicit && (may_commit_data || !has_changed_data) {
             true => Err(SqlState::POSTPONED.error(what)),
@@ -146,8 +148,6 @@ impl Session {
         if let (Statement::Declare { hold: true, .. }, Some(reads)) = (statement, &transaction.held.reads) {
             read.iter().for_each(|&relation| reads.note_whole(&commit, relation));
         }
-        // A statement without a query only looks for free serial numbers.
-        let commit = if read.is_empty() { commit } else { transaction.held.noting_reads(commit) };
         let overlay = transaction.held.overlay(commit, &read, statement.written_table()).await?;
         // The client may act on the values of rows that it has updated, and the commit can't check those of a bulk statement.
         if transaction.block != Block::Outside
@@ -284,7 +284,8 @@ impl Session {
             Bulk::new(&dml, &table.relation, &table.layers, commit.catalog()).filter(|it| it.is_readable() && !shown);
         // An `ON CONFLICT` may have any number of keys, so it writes back the rows that it only reads.
         let is_isolated = held.reads.is_some();
-        let commit = if let Action::Insert { .. } = dml.action { commit } else { held.noting_reads(commit) };
+        let table =
+            Table { reads: held.reads.clone().filter(|_| !matches!(dml.action, Action::Insert { .. })), ..table };
         let answer = self.answer_to_recount(&dml);
         let running = async move {
             let executor = DmlExecutor { table: &table, snapshot: &commit, bytes_left };
