@@ -169,12 +169,16 @@ impl Mirror {
             || self.file(PULSE.0, PULSE.1).await?.is_some_and(is_of_its_term))
     }
 
-    /// Whether any process has lately asked to be admitted that `entry` doesn't name, as every standby has.
+    /// Whether any process but the workers that `entry` names has lately asked to be admitted, as every standby has. Earlier
+    /// terms' proofs stay for some seconds, and may be those of the same workers before a restart, so only their count tells.
     pub async fn has_proof_of_another_node(&self, entry: &Entry) -> Result<bool> {
-        let members = entry.commit.iter().flat_map(|commit| &commit.members).map(|member| &member.address);
-        let named = BTreeSet::from_iter(members.chain([&entry.leader.address]).map(|address| address.incarnation));
-        let proofs = self.bucket.list_files(PROOFS).await?;
-        Ok(proofs.iter().filter_map(|name| node_of(name)).any(|node| !named.contains(&node)))
+        let members = entry.commit.as_ref().map_or(&[][..], |commit| &commit.members);
+        let names = self.bucket.list_files(PROOFS).await?;
+        let proofs = Vec::from_iter(names.iter().filter_map(|name| parse_proof_name(name)));
+        Ok(proofs.iter().any(|&(term, node)| match term == entry.timeline {
+            true => members.iter().all(|member| member.address.incarnation != node),
+            false => proofs.iter().filter(|proof| proof.0 == term).count() > members.len(),
+        }))
     }
 
     /// Whether the log is where it was for the leader of `timeline`, or for the last rebuild since.
@@ -338,9 +342,10 @@ fn proof_name(timeline: Timeline, node: Incarnation) -> String {
     format!("{timeline}-{:016x}", node.0)
 }
 
-/// Whose proof has this name.
-fn node_of(proof_name: &str) -> Option<Incarnation> {
-    u64::from_str_radix(proof_name.split_once('-')?.1, 16).ok().map(Incarnation)
+fn parse_proof_name(name: &str) -> Option<(Timeline, Incarnation)> {
+    let (timeline, node) = name.split_once('-')?;
+    let [timeline, node] = [timeline, node].map(|hex| u64::from_str_radix(hex, 16).ok());
+    Some((Timeline(timeline?), Incarnation(node?)))
 }
 
 fn host_name(timeline: Timeline) -> String {
