@@ -127,6 +127,18 @@ def test_a_copy_of_a_store_that_is_behind_does_not_take_the_log_over(launch, tmp
     assert patiently(cluster.sql, "SELECT * FROM t") == [(1,)]
 
 
+def test_an_older_copy_of_a_store_from_the_same_term_is_not_mended(launch, tmp_path):
+    cluster = launch(workers=1, meta=tmp_path / "log")
+    cluster.sql("CREATE TABLE t (n int)")
+    with cluster.paused(*cluster.nodes):
+        time.sleep(1)
+        copy = shutil.copytree(cluster.folder / "store", tmp_path / "copy")
+    patiently(cluster.pass_commits, 5)
+    cluster.kill()
+    cluster.nodes = []
+    assert "is missing" in rebuild_log(cluster, store=copy).stderr
+
+
 def test_no_second_log_is_built_for_a_running_cluster_nor_any_log_over_missing_objects(launch):
     cluster = launch()
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")

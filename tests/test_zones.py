@@ -258,6 +258,14 @@ def test_a_retention_keeps_what_is_recent_by_the_clocks_of_a_stream(cluster, hou
     assert after_a_pass(cluster, "u") == {1, 2}
 
 
+def test_a_retention_that_names_utc_infers_no_other_zone(cluster):
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION[:-1]}, retention_timezone = 'UTC')")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    stream.send(1, [(1, cluster.value("SELECT localtimestamp") - timedelta(hours=3))])
+    stream.acknowledgement()
+    assert not after_a_pass(cluster, "u")
+
+
 @known_issue("beside later times, a new row of an unnamed western zone looks like an old one of UTC")
 def test_a_retention_keeps_the_recent_rows_of_streams_in_two_zones(cluster):
     cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")

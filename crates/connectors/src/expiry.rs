@@ -98,10 +98,14 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
     }
 }
 
-/// The most westerly zone that a table's streams may be in, if they bring local times and may be west of UTC.
+/// The most westerly zone that a table's streams may be in, if they bring local times of no named zone, and may be west of UTC.
 async fn zone_of_streams(snapshot: &dyn Snapshot, id: RelationId, table: &Relation) -> Result<Option<String>> {
-    let column = table.expiry.as_ref().expect("a table with a retention").column;
-    if !table.columns[column].has_local_times() || table.source.is_none() && offsets(snapshot, id).await?.is_empty() {
+    let expiry = table.expiry.as_ref().expect("a table with a retention");
+    let (column, is_named) = (expiry.column, !expiry.zones.is_empty());
+    if is_named
+        || !table.columns[column].has_local_times()
+        || table.source.is_none() && offsets(snapshot, id).await?.is_empty()
+    {
         return Ok(None);
     }
     let now = snapshot.confirmed_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64 + SKEW_SECONDS;

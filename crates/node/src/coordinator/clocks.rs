@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -19,7 +20,11 @@ const TOLERANCE: Duration = Duration::from_secs(1);
 
 /// The followers' wall clocks.
 #[derive(Clone, Default)]
-pub(super) struct Clocks(Arc<Mutex<BTreeMap<LinkId, Reading>>>);
+pub(super) struct Clocks {
+    readings: Arc<Mutex<BTreeMap<LinkId, Reading>>>,
+    /// The most followers that it has had. Those that are away count too, or one machine's nodes would be a majority meanwhile.
+    max_followers: Arc<AtomicUsize>,
+}
 
 /// What a clock said, at some moment between two.
 #[derive(Clone, Copy)]
@@ -44,24 +49,25 @@ impl Reading {
 impl Clocks {
     /// Notes a follower's answer. The last one stays for as long as it fits, so that the time doesn't jitter with the network.
     pub fn hear(&self, follower: LinkId, asked_at: Instant, time: SystemTime) {
-        let (mut readings, now) = (self.0.lock(), Instant::now());
+        let (mut readings, now) = (self.readings.lock(), Instant::now());
         let new = Reading { time, asked_at, heard_at: now };
         let is_exact = |it: &Reading| it.heard_at - it.asked_at < TOLERANCE / 4;
         let fits =
             |last: &Reading| (is_exact(last) || !is_exact(&new)) && new.allows(last.at_least(now), TOLERANCE / 4, now);
         if !readings.get(&follower).is_some_and(fits) {
             readings.insert(follower, new);
+            self.max_followers.fetch_max(readings.len(), Ordering::Relaxed);
         }
     }
 
     pub fn forget(&self, follower: LinkId) {
-        self.0.lock().remove(&follower);
+        self.readings.lock().remove(&follower);
     }
 
     /// The time, if the leader's `own` clock says this.
     pub fn agreed(&self, own: SystemTime) -> SystemTime {
-        let (readings, now) = (self.0.lock(), Instant::now());
-        let is_majority = |count: usize| 2 * count > readings.len() + 1;
+        let (readings, now) = (self.readings.lock(), Instant::now());
+        let is_majority = |count: usize| 2 * count > self.max_followers.load(Ordering::Relaxed) + 1;
         let mut dissenters = Vec::from_iter(readings.values().filter(|it| !it.allows(own, TOLERANCE, now)));
         dissenters.sort_by_key(|it| it.at_least(now));
         // Any majority has the median among it.

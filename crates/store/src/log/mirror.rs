@@ -144,6 +144,7 @@ impl Mirror {
 
     /// Replaces that record, for a log that has been rebuilt elsewhere.
     pub(super) async fn move_log_location(&self, timeline: Timeline) -> Result<()> {
+        self.bucket.put_file(PROOFS, &moved_name(timeline), Bytes::new()).await?;
         self.bucket.delete_file(PROOFS, &location_name(timeline)).await?;
         self.put_log_location(timeline).await
     }
@@ -154,11 +155,16 @@ impl Mirror {
     }
 
     /// Whether the log, which ends with `last`, is known not to be the one that its leader wrote to. It is at another
-    /// location then, or else a rebuild has deleted the earlier copies.
+    /// location then, or a rebuild has moved it there.
     pub async fn has_log_been_replaced(&self, last: &Entry) -> Result<bool> {
-        let is_recorded = self.bucket.has_file(PROOFS, &location_name(last.timeline)).await?;
-        Ok(is_recorded && !self.is_log_of(last.timeline).await?
-            || self.files().await?.iter().all(|(number, _)| *number >= last.number))
+        let (members, path) = members_and_path(&self.log.location);
+        let is_another = |recorded: Bytes| {
+            let recorded = String::from_utf8_lossy(&recorded);
+            let (their_members, their_path) = members_and_path(&recorded);
+            their_path != path || their_members.is_disjoint(&members)
+        };
+        Ok(self.file(PROOFS, &location_name(last.timeline)).await?.is_some_and(is_another)
+            || self.bucket.has_file(PROOFS, &moved_name(last.timeline)).await?)
     }
 
     /// Whether the leader of `entry` has written anything else to this bucket. It does so before it claims the log.
@@ -346,6 +352,10 @@ fn parse_proof_name(name: &str) -> Option<(Timeline, Incarnation)> {
     let (timeline, node) = name.split_once('-')?;
     let [timeline, node] = [timeline, node].map(|hex| u64::from_str_radix(hex, 16).ok());
     Some((Timeline(timeline?), Incarnation(node?)))
+}
+
+fn moved_name(timeline: Timeline) -> String {
+    format!("{timeline}-moved")
 }
 
 fn host_name(timeline: Timeline) -> String {

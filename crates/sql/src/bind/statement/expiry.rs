@@ -80,7 +80,9 @@ pub(in crate::bind) fn take_expiry(
     let after = Type::Interval.to_text(&parsed, 0).filter(|text| !text.contains('-'));
     let after = after.ok_or_else(|| invalid("a retention can't be negative".into()))?;
     let listed = listed.or_else(|| zones.operations.clone().filter(|_| !ty.has_zone()));
-    let names = listed.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|&name| name != "UTC");
+    // UTC always counts. Alone it is kept, as a retention without any zone has to infer that of its streams.
+    let is_kept = |name: &&str| *name != "UTC" || listed.as_deref() == Some("UTC");
+    let names = listed.iter().flat_map(|list| list.split(',')).map(str::trim).filter(is_kept);
     let zones = names.map(|name| Zone::of_session(name).map(|_| name.to_owned())).collect::<Result<Vec<_>>>()?;
     let expiry = Expiry { column, after: after.into(), zones: Box::default() }.with_zones(&zones);
     expired_rows(&Relation { expiry: Some(expiry.clone()), ..table.clone() }, SystemTime::UNIX_EPOCH)?;
