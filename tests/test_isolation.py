@@ -151,15 +151,36 @@ def test_no_definition_removes_a_row_that_came_after_its_table_was_read(cluster)
             assert commits_after(cluster, [read, end], other) == commits, (read, end, other)
 
 
+def test_a_statement_that_could_run_at_once_keeps_the_reads_before_it(cluster):
+    cluster.sql("CREATE TABLE q (n int)", "CREATE INDEX i ON q (n)", "CREATE MATERIALIZED VIEW v AS SELECT 1 AS a")
+    for between in "CREATE INDEX IF NOT EXISTS i ON q (n)", "CREATE INDEX ON q (n)", "REFRESH MATERIALIZED VIEW v":
+        statements = ["SELECT * FROM q", between, "TRUNCATE q"]
+        assert not commits_after(cluster, statements, "INSERT INTO q VALUES (1)"), between
+        assert commits_after(cluster, statements, "FLUSH"), between
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 AS b"
+    assert commits_after(cluster, ["SELECT * FROM v", replace, "TRUNCATE q"], "FLUSH")
+
+
+@pytest.mark.parametrize("first", ["SELECT 1", "CREATE TABLE other (n int)"])
+def test_a_name_that_comes_to_mean_other_rows_is_a_conflict(cluster, first):
+    cluster.sql("CREATE TABLE q (n int); CREATE TABLE next (n int); CREATE TABLE log (n int)")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM q")
+    swap = "ALTER TABLE q RENAME TO old; ALTER TABLE next RENAME TO q"
+    for name, change in ("q", swap), ("v", "CREATE OR REPLACE VIEW v AS SELECT 1 AS n"):
+        assert not commits_after(cluster, [first, f"INSERT INTO log SELECT * FROM {name}"], change)
+
+
 #: Queries that read the rows of `t` in group 1, or what views make of those.
 READS = [
     "SELECT n FROM t WHERE k = 1",
     "SELECT sum(n) FROM t WHERE g = 1",
     "SELECT count(*) FROM t WHERE g = 1 AND n > 0",
+    "INSERT INTO t VALUES (-1, 9, 0); SELECT sum(n) FROM t WHERE g + 1 = 2",
     "SELECT * FROM sums WHERE g = 1",
     "SELECT * FROM sums WHERE g < 2",
     "SELECT * FROM copies WHERE g < 2",
     "INSERT INTO log SELECT total FROM sums WHERE g < 2",
+    "INSERT INTO t SELECT -2, 9, max(n) FROM t WHERE g = 1",
     "UPDATE log SET n = (SELECT max(n) FROM t WHERE g < 2)",
 ]
 
@@ -175,7 +196,7 @@ def test_only_a_change_to_the_rows_that_were_read_is_a_conflict(launch, rows):
         "CREATE MATERIALIZED VIEW copies AS SELECT g, n FROM t WHERE g < 3",
     )
     for read, (key, commits) in itertools.product(READS, [(1, False), (11, True)]):
-        statements = [read, "INSERT INTO log VALUES (0)"]
+        statements = [*read.split("; "), "INSERT INTO log VALUES (0)"]
         assert commits_after(cluster, statements, f"UPDATE t SET n = 1 - n WHERE k = {key}") == commits, (read, key)
 
 
@@ -220,3 +241,28 @@ def test_a_write_with_a_query_is_not_starved_by_other_writers(cluster):
         is_done.set()
     for writer in writers:
         writer.result()
+
+
+def test_only_the_rows_that_were_read_of_a_large_view_count(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 300000) n", "CREATE TABLE log (n bigint)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    for n, commits in (0, True), (1, False):
+        statements = ["INSERT INTO log SELECT sum(n) FROM v WHERE n > 0"]
+        assert commits_after(cluster, statements, f"INSERT INTO t VALUES ({n})") == commits
+
+
+def test_a_slow_reader_reserves_nothing_against_writers(launch):
+    """With the table reserved, it would commit, and the writer would have waited for a whole attempt."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int); CREATE TABLE log (n bigint)")
+    string = "INSERT INTO log SELECT count(*) FROM t; SELECT pg_sleep(3)"
+    with cluster.connect() as reader, cluster.connect() as writer:
+        reader.execute("SET default_transaction_isolation = serializable")
+        reading, times = in_background(tags, reader, string), [time.monotonic()]
+        while times[-1] < times[0] + 10:
+            writer.execute("INSERT INTO t VALUES (1)")
+            times.append(time.monotonic())
+        reader.cancel()
+        reading.result()
+    assert max(after - before for before, after in itertools.pairwise(times)) < 3
