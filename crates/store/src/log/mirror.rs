@@ -144,6 +144,7 @@ impl Mirror {
 
     /// Replaces that record, for a log that has been rebuilt elsewhere.
     pub(super) async fn move_log_location(&self, timeline: Timeline) -> Result<()> {
+        self.bucket.put_file(PROOFS, &moved_name(timeline), Bytes::new()).await?;
         self.bucket.delete_file(PROOFS, &location_name(timeline)).await?;
         self.put_log_location(timeline).await
     }
@@ -154,11 +155,16 @@ impl Mirror {
     }
 
     /// Whether the log, which ends with `last`, is known not to be the one that its leader wrote to. It is at another
-    /// location then, or else a rebuild has deleted the earlier copies.
+    /// location then, or a rebuild has moved it there.
     pub async fn has_log_been_replaced(&self, last: &Entry) -> Result<bool> {
-        let is_recorded = self.bucket.has_file(PROOFS, &location_name(last.timeline)).await?;
-        Ok(is_recorded && !self.is_log_of(last.timeline).await?
-            || self.files().await?.iter().all(|(number, _)| *number >= last.number))
+        let (members, path) = members_and_path(&self.log.location);
+        let is_another = |recorded: Bytes| {
+            let recorded = String::from_utf8_lossy(&recorded);
+            let (their_members, their_path) = members_and_path(&recorded);
+            their_path != path || their_members.is_disjoint(&members)
+        };
+        Ok(self.file(PROOFS, &location_name(last.timeline)).await?.is_some_and(is_another)
+            || self.bucket.has_file(PROOFS, &moved_name(last.timeline)).await?)
     }
 
     /// Whether the leader of `entry` has written anything else to this bucket. It does so before it claims the log.
@@ -169,12 +175,16 @@ impl Mirror {
             || self.file(PULSE.0, PULSE.1).await?.is_some_and(is_of_its_term))
     }
 
-    /// Whether any process has lately asked to be admitted that `entry` doesn't name, as every standby has.
+    /// Whether any process but the workers that `entry` names has lately asked to be admitted, as every standby has. Earlier
+    /// terms' proofs stay for some seconds, and may be those of the same workers before a restart, so only their count tells.
     pub async fn has_proof_of_another_node(&self, entry: &Entry) -> Result<bool> {
-        let members = entry.commit.iter().flat_map(|commit| &commit.members).map(|member| &member.address);
-        let named = BTreeSet::from_iter(members.chain([&entry.leader.address]).map(|address| address.incarnation));
-        let proofs = self.bucket.list_files(PROOFS).await?;
-        Ok(proofs.iter().filter_map(|name| node_of(name)).any(|node| !named.contains(&node)))
+        let members = entry.commit.as_ref().map_or(&[][..], |commit| &commit.members);
+        let names = self.bucket.list_files(PROOFS).await?;
+        let proofs = Vec::from_iter(names.iter().filter_map(|name| parse_proof_name(name)));
+        Ok(proofs.iter().any(|&(term, node)| match term == entry.timeline {
+            true => members.iter().all(|member| member.address.incarnation != node),
+            false => proofs.iter().filter(|proof| proof.0 == term).count() > members.len(),
+        }))
     }
 
     /// Whether the log is where it was for the leader of `timeline`, or for the last rebuild since.
@@ -338,9 +348,14 @@ fn proof_name(timeline: Timeline, node: Incarnation) -> String {
     format!("{timeline}-{:016x}", node.0)
 }
 
-/// Whose proof has this name.
-fn node_of(proof_name: &str) -> Option<Incarnation> {
-    u64::from_str_radix(proof_name.split_once('-')?.1, 16).ok().map(Incarnation)
+fn parse_proof_name(name: &str) -> Option<(Timeline, Incarnation)> {
+    let (timeline, node) = name.split_once('-')?;
+    let [timeline, node] = [timeline, node].map(|hex| u64::from_str_radix(hex, 16).ok());
+    Some((Timeline(timeline?), Incarnation(node?)))
+}
+
+fn moved_name(timeline: Timeline) -> String {
+    format!("{timeline}-moved")
 }
 
 fn host_name(timeline: Timeline) -> String {
