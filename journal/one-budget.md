@@ -1,7 +1,7 @@
 # One budget of memory
 
 **Problem.** The [ledger](ledger.md) has only clients and views give way. Their shares, the allocator's, a quarter for unflushed runs and a quarter for Kafka came to 5/4,
-before any merge. Ten known issues showed workers at up to 2.7 times their `--memory`.
+before any merge. The known issues showed workers at up to 2.7 times their `--memory`.
 
 > The shares that holders keep on a full node add up to the whole at most. Beyond its share, each only borrows what is free.
 
@@ -27,8 +27,22 @@ The guess was that the sum of the shares caused the overruns. It caused few. A b
 
 What the budget gains by itself was not measured.
 
+## Peaks in the tests
+
+The harness and chaos allow 1.25 times `--memory`, though the promise is 1. They can't be held to that yet. In one run of the tests of memory, on a debug build and crowded cores,
+3 of 101 lives of workers passed their memory, by 4% at most. In repeats, seed 2 of the fuzzer of sizes reached 289 MiB of 256. The ledger acts only once the memory is reached.
+
+Much of such a peak is freed memory that is still resident. Giving that back before each large allocation near the limit, and not only every 20 ms, was tried and left out, as the first two loads still passed their memory:
+
+| load | `--memory` | peak without, MiB | with |
+| --- | --- | --- | --- |
+| the crowd of large writes and reads, one run | 768 | 827 | 781 |
+| seed 2, the worse of two runs | 256 | 289 | 292 |
+| thirty rows that begin alike, the same | 256 | 264 | 235 |
+
 ## What remains
 
 - Each Kafka consumer has its threads and a producer's batch whatever its allowance, and a quarter of the memory still decides how many tables there may be.
 - Scan positions are whole rows where rows agree in their first 64 KiB, and each manifest that is kept has a copy.
+- Seed 76304414 stayed under 270 MiB, but had not ended after six minutes on a debug build.
 - The resident size can be 100 to 300 MiB above the live blocks for a moment.
