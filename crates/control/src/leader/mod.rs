@@ -436,6 +436,7 @@ impl Leader {
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Paced(pace) => self.pace = pace,
+                    Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
                     Progress::Uploaded(upload, store_wait) => {
                         self.roster.nodes.entry(link).and_modify(|node| node.store_wait = store_wait);
                         out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
@@ -529,6 +530,7 @@ impl Leader {
             smallest_workers: self.roster.smallest.clone(),
             least_memory_bytes,
             pace: self.pace.clone(),
+            producer_rates: self.recovery.producer_rates(),
         };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if let Some(second_homes) = second_homes {
@@ -599,6 +601,7 @@ impl Leader {
                 }
                 self.commands.extend(waiting);
                 live.pause_merges(self.handover.pauses_merges());
+                live.is_handing_over = self.handover.is_under_way();
                 out.extend(live.barrier(now, self.clock.read(now.elapsed, now.own_wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
@@ -616,7 +619,8 @@ impl Leader {
                         waited >= *wait
                             || commit.members.iter().all(|it| is_back(&it.name) || self.silent.contains(&it.name))
                     }
-                    None => candidates >= self.settings.expected_workers,
+                    // One that has come and been left out is not waited for, as in any other cluster.
+                    None => self.roster.links(Role::Worker).len() >= self.settings.expected_workers,
                 };
                 if (gathered || at_once) && waited >= TICK * self.attempts.min(20) {
                     self.generation = Generation(self.generation.0 + 1);
