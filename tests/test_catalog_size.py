@@ -84,7 +84,7 @@ def test_a_new_leader_knows_of_a_small_worker_that_is_down_until_that_is_replace
     patiently(cluster.pass_commits, 2)
     cluster.restart(cluster.leader().name)
     patiently(cluster.sql, "FLUSH")
-    with refused("54000", "even one that is down"):
+    with refused("54000", "replace small"):
         cluster.sql(OF_9_MB)
     cluster.start_newcomer("large", memory="1GiB")
     until(lambda: "large" in patiently(cluster.shares), "its replacement has partitions")
@@ -100,6 +100,18 @@ def test_a_small_worker_that_has_been_drained_limits_the_catalog_no_more(launch)
     small.process.wait()
     until(lambda: not patiently(cluster.sql, "SELECT 1 FROM seamline.nodes WHERE name = 'small'"), "it has left")
     patiently(cluster.sql, OF_9_MB)
+
+
+def test_a_lost_worker_that_was_too_small_for_the_catalog_anyway_stops_no_definition(launch):
+    cluster = launch(workers=1, memory="1GiB")
+    cluster.sql("CREATE TABLE t (s text)", OF_9_MB)
+    small = cluster.start_newcomer("small", memory="128MiB")
+    until(lambda: patiently(cluster.sql, "SELECT 1 FROM seamline.nodes WHERE name = 'small'"), "it has connected")
+    small.process.kill()
+    small.process.wait()
+    patiently(cluster.pass_commits, 2)
+    patiently(cluster.sql, "CREATE TABLE IF NOT EXISTS u (n int)")
+    assert all(excess.startswith("small ") for excess in cluster.memory_watch.excesses())
 
 
 def test_one_statement_can_add_as_many_columns_as_a_table_may_have(cluster):

@@ -25,6 +25,7 @@ const OWN_PER_FREE: usize = 7;
 const RESERVE_SHARE: usize = 16;
 /// About what a field takes in memory beyond its encoding: its full width, or its pointer and its allocation.
 const BYTES_PER_FIELD: usize = 16;
+const WHOSE_MEMORY: &str = "the --memory of the smallest worker, even one that is down";
 
 /// The most bytes that the catalog may take on a worker with this much memory.
 pub fn limit(memory_bytes: u64) -> usize {
@@ -39,6 +40,11 @@ pub fn of(value: &impl Serialize) -> usize {
 /// The same for a catalog. Physical plans don't count, as a leader has only those that were stored before its term.
 pub(super) fn of_catalog(catalog: &Catalog) -> usize {
     of(catalog) - catalog.views().flat_map(|(_, view)| &view.physical).map(of).sum::<usize>()
+}
+
+/// Whether a catalog is within `limit` and the reserve beyond that.
+pub(crate) fn fits(catalog: &Catalog, limit: usize) -> bool {
+    of_catalog(catalog) <= with_reserve(limit)
 }
 
 /// Fails unless a command, or its definitions, of so many `bytes` are within `limit` by themselves.
@@ -91,10 +97,14 @@ fn owned_bytes(catalog: &Catalog, counts: fn(&str) -> bool) -> BTreeMap<Principa
 
 pub(super) fn too_large(what: &str, limit: usize, advice: &str) -> Error {
     SqlState::LIMIT_EXCEEDED.error(format!(
-        "{what} would take more than the {} MiB that all definitions may have with the --memory of the smallest worker, \
-         even one that is down; {advice}",
+        "{what} would take more than the {} MiB that all definitions may have with {WHOSE_MEMORY}; {advice}",
         limit >> 20
     ))
+}
+
+/// Whether [`too_large`] has made this error.
+pub(crate) fn is_too_large(error: &Error) -> bool {
+    error.state == SqlState::LIMIT_EXCEEDED && error.message.contains(WHOSE_MEMORY)
 }
 
 /// Adds up an encoding instead of writing it. It is given one field at a time.

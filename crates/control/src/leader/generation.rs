@@ -19,7 +19,7 @@ use seamline_core::{
 };
 
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes, new_readers, seeds, shadows, size, validate};
+use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
@@ -365,7 +365,7 @@ impl LiveGeneration {
             let Some(worker) = self.links.iter().position(|link| *link == asker.0) else {
                 return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the worker has left the generation"))));
             };
-            let (write, max_catalog_bytes) = ((worker, number), size::limit(roster.least_memory_bytes()));
+            let (write, max_catalog_bytes) = ((worker, number), roster.max_catalog_bytes(&self.catalog));
             self.prepared = Some(Prepared { asker, write, command: *command, max_catalog_bytes, is_running: false });
             return self.cadence.reserve_epoch();
         }
@@ -389,9 +389,9 @@ impl LiveGeneration {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel_for(&command.binding(), &self.catalog, view)
             }
-            _ => commands::accept(&self.catalog, command, size::limit(roster.least_memory_bytes())),
+            _ => commands::accept(&self.catalog, command, roster.max_catalog_bytes(&self.catalog)),
         };
-        let outcome = decision.map(|(definitions, outcome)| {
+        let outcome = decision.map_err(|error| roster.naming_the_lost(error)).map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
             if is_staging {

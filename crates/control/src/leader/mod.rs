@@ -509,6 +509,7 @@ impl Leader {
             return;
         }
         let (links, ownership) = self.assign(candidates);
+        self.roster.note_veterans(&links);
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
         let sizes = nodes.clone().map(|node| (&*node.name, node.memory_bytes.unwrap_or(0))).collect();
         let largest_workers = LargestWorkers::among(&sizes, self.commit.as_ref().map(|it| &it.largest_workers));

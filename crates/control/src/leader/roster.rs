@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Commit, Epoch, Generation, Incarnation, PeerAddress, Scanner, SmallestWorkers};
+use seamline_core::{Catalog, Commit, Epoch, Error, Generation, Incarnation, PeerAddress, Scanner, SmallestWorkers};
 
+use crate::catalog::size;
 use crate::leader::gate::{Census, Charge, Gate, Standing, Verdict};
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
@@ -48,8 +49,10 @@ impl Node {
 
 pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
-    /// The smallest workers, connected or lost. Those that are only for backfills may go for good at any time, and aren't among them.
+    /// The smallest of the `veterans`, connected or lost. Nothing says that any other worker will come back.
     pub(crate) smallest: Option<SmallestWorkers>,
+    /// The names of the workers that are known to have been members.
+    veterans: BTreeSet<String>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
     /// What workers that it has yet to hear of may be reading of its predecessors' commits.
@@ -65,6 +68,7 @@ impl Roster {
     pub(crate) fn new(inherited: Option<&Commit>) -> Self {
         Self {
             smallest: inherited.and_then(|commit| commit.smallest_workers.clone()),
+            veterans: inherited.iter().flat_map(|it| &it.smallest_workers).flat_map(|it| it.names.clone()).collect(),
             nodes: BTreeMap::new(),
             health: Health::new(),
             gate: Gate::default(),
@@ -280,16 +284,35 @@ impl Roster {
         self.nodes.iter().filter_map(scanner).collect()
     }
 
-    /// The `--memory` of the smallest worker, even if that is down.
-    pub(crate) fn least_memory_bytes(&self) -> u64 {
+    /// How large the `catalog` may grow for the smallest worker. One that is down counts, unless the catalog is too large for it already.
+    pub(crate) fn max_catalog_bytes(&self, catalog: &Catalog) -> usize {
         let connected = self.nodes.values().filter_map(|node| node.introduction.memory_bytes);
-        connected.chain(self.smallest.as_ref().map(|it| it.memory_bytes)).min().unwrap_or(u64::MAX)
+        let of_connected = size::limit(connected.min().unwrap_or(u64::MAX));
+        let of_smallest = self.smallest.as_ref().map(|it| size::limit(it.memory_bytes));
+        of_smallest.filter(|&limit| limit < of_connected && size::fits(catalog, limit)).unwrap_or(of_connected)
+    }
+
+    /// Notes that these workers are about to be members.
+    pub(crate) fn note_veterans(&mut self, members: &[LinkId]) {
+        self.veterans.extend(members.iter().map(|link| self.nodes[link].introduction.name.clone()));
+        self.note_smallest();
+    }
+
+    /// An `error` of a command. If it is about the catalog's size, it names the smallest workers that are down.
+    pub(crate) fn naming_the_lost(&self, error: Error) -> Error {
+        let names = self.smallest.iter().flat_map(|it| &it.names).map(String::as_str);
+        let lost = Vec::from_iter(names.filter(|name| self.find(name).is_none())).join(", ");
+        if lost.is_empty() || !size::is_too_large(&error) {
+            return error;
+        }
+        error.state.error(format!("{}. Or replace {lost}, or start and then drain it", error.message))
     }
 
     /// Must be called when a worker has connected, or begun to drain.
     pub(crate) fn note_smallest(&mut self) {
         let willing = self.nodes.values().filter(|node| node.is_willing()).map(|node| &node.introduction);
-        let sizes = willing.filter_map(|node| Some((&*node.name, node.memory_bytes?))).collect();
+        let veterans = willing.filter(|node| self.veterans.contains(&node.name));
+        let sizes = veterans.filter_map(|node| Some((&*node.name, node.memory_bytes?))).collect();
         self.smallest = Some(SmallestWorkers::among(&sizes, |name| self.find(name).is_some(), self.smallest.as_ref()));
     }
 
