@@ -34,6 +34,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
+| [disturbances](disturbances.md) | disturbances and overload, traced |
 | [progress](progress.md) | views that wait: lanes, a reservation, and one clock |
 | [executor](executor.md) | one executor for each worker, in place of thread priorities |
 | [trials](trials.md) | admitting and shedding views by running them |
@@ -54,6 +55,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [compaction](compaction.md) | merges that writes pay for, in slices; why epochs grew dearer; objects for a commit |
 | [dead-rows](dead-rows.md) | `min` and top N under retention |
 | [ledger](ledger.md) | one ledger of memory for each node, kept by the allocator, and who gives way when it is full |
+| [one-budget](one-budget.md) | one budget of memory |
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
 | [commit-cost](commit-cost.md) | manifests as deltas, three uploads for a commit, hedges by priority, collecting without a listing |

@@ -133,20 +133,22 @@ def test_a_futile_grant_gives_few_warnings(cluster):
 
 
 def test_one_user_cannot_fill_the_catalog_for_the_others_or_the_admin(cluster):
-    def fill(table):
+    def fill(session, table):
         """Comments on the columns of a new table, with ever shorter texts."""
         size = 8 << 20
-        ana.execute(f"CREATE TABLE {table} ({', '.join(f'c{number} int' for number in range(60))})")
+        session.execute(f"CREATE TABLE {table} ({', '.join(f'c{number} int' for number in range(60))})")
         for number in range(60):
             try:
-                ana.execute(f"COMMENT ON COLUMN {table}.c{number} IS '{'x' * size}'")
+                session.execute(f"COMMENT ON COLUMN {table}.c{number} IS '{'x' * size}'")
             except psycopg.errors.ProgramLimitExceeded:
                 size //= 2
 
     ana, bob = team.log_in(cluster, "ana"), team.log_in(cluster, "bob")
-    fill("pg_temp.t")
+    fill(ana, "pg_temp.t")
     bob.execute("CREATE TABLE bob.t (id int); CREATE TEMPORARY TABLE t (id int)")
-    fill("ana.t")
+    fill(ana, "ana.t")
+    bob.execute("CREATE TABLE bob.second (id int)")
+    fill(team.log_in(cluster, "seamline"), "public.t")
     with refused("54000"):
         bob.execute("CREATE TABLE bob.u (id int)")
     cluster.sql("REVOKE TEMPORARY ON DATABASE seamline FROM PUBLIC")

@@ -57,6 +57,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
+- [A client that paused got a needless `53200`](paused-client-paid-for-capacity.md)
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
@@ -115,12 +116,15 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A machine that was installed again left etcd a member short](etcd-a-member-short.md)
 - [A message was read by another schema with the same id](schema-of-another-context.md)
 - [A new change of key was taken for a repeat](debezium-new-change-taken-for-a-repeat.md)
+- [A new cluster waited for workers that it had left out](new-cluster-waited-for-a-worker-left-out.md)
 - [A new leader deleted nothing for 20 s](new-leader-kept-all-garbage.md)
 - [A new leader deleted objects that a worker was reading](new-leader-deleted-under-a-read.md)
+- [A new leader on a store full of garbage never committed](no-room-for-a-terms-first-commit.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer leader upgraded the log if no old worker answered at that instant](upgrade-while-old-workers-were-down.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
 - [A number meant another date in a message's key than in its value](number-as-a-kafka-key.md)
+- [A page held several very large rows to give one](pages-held-needless-large-rows.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
@@ -130,6 +134,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
+- [A read's `string_agg` tripled its memory without asking](unreserved-copies-of-a-concatenation.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
@@ -146,6 +151,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
+- [A scrub tried to store a copy that it had read garbled](scrub-sent-a-garbled-copy.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
@@ -171,6 +177,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
+- [A small worker failed a ready view for good](small-worker-failed-a-view-for-good.md)
 - [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
 - [A sound worker was left out as all links slowed down, or recovered](link-narrow-by-an-older-measure.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
@@ -242,6 +249,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After `ADD COLUMN`, a dump gave aliases and whole rows other columns](dump-after-add-column.md)
 - [After a move, a database's tables could have two slots, and its transactions were torn](two-slots-after-adoption.md)
 - [After a recovery, a sink that was down showed as `running`](down-sink-shown-as-running.md)
+- [After a rolling restart, views stayed a minute behind](rolling-restart-never-settled.md)
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
@@ -266,6 +274,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Avro and Protobuf values changed on their way through JSON](binary-values-through-json.md)
 - [Avro's floats lost digits in `numeric` columns and in unions](floats-printed-and-parsed.md)
 - [Backfills on many threads took a worker past its memory](threads-added-up.md)
+- [Backpressure hid an overload, so all views fell behind together](backpressure-hid-an-overload.md)
 - [Backups that built on a damaged object succeeded, and couldn't be restored](backup-on-a-damaged-one.md)
 - [Beside other programs, a worker without privileges never finished a backfill](background-starved-without-privileges.md)
 - [Beyond loopback, anyone on a private network was an admin](open-cluster-beyond-loopback.md)
@@ -289,6 +298,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Dropping a followed table that was locked could fail a write upstream](publication-dropped-under-a-locked-table.md)
 - [Dropping the publication could fail a write upstream](dropped-publication-failed-a-write.md)
 - [Dumps whose scripts failed, or left things out](dumps-that-failed-or-omitted.md)
+- [Each bound had its own copy of what many wide rows began with](bounds-repeated-their-beginnings.md)
 - [Each step of a recursion computed a volatile `WITH` query again](volatile-with-query-in-a-recursion.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
@@ -299,6 +309,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
+- [In an overload, views returned out of rank, and a new one waited for minutes](overload-kept-no-order.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
@@ -324,12 +335,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
+- [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One machine's clock hid a lost tombstone](one-clock-hid-a-tombstone.md)
 - [One node that restarted with a newer binary stopped the running cluster](newer-node-upgraded-the-log.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
+- [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
 - [One user could fill the catalog, or take nodes past their memory](one-user-used-up-the-leader.md)
@@ -370,7 +383,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
+- [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
+- [The catalog could outgrow a smaller worker that was down](catalog-outgrew-a-worker-that-was-down.md)
 - [The check that a key is free depended on the path](delete-dropped-a-key-check.md)
 - [The closing recipe left rows out](closing-recipe.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
@@ -385,8 +400,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
+- [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
+- [The shares of memory added up to more than the whole](shares-added-up-to-more-than-the-memory.md)
 - [The status gave `57P03` if the store failed just after DDL](status-after-ddl-in-an-outage.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [The token of a replaced table fenced the newer producer](token-of-a-replaced-table.md)
@@ -400,6 +417,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
+- [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Values changed on their way from Parquet into a column](parquet-values-printed-and-parsed.md)
 - [Values leaked through a reject's error, `ADD COLUMN` and `EXPLAIN`](values-leaked-past-grants.md)
@@ -446,6 +464,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`rebuild-log` took a copy for the original, and refused stores that it could have mended](store-behind-its-log.md)
 - [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
+- [`seamline up` failed beneath a folder that it may not list](parent-that-cannot-be-listed.md)
 - [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
