@@ -170,7 +170,7 @@ impl Gate {
         }
     }
 
-    /// Ends the quarantines that are over. If too many are out, as when others have died since, the cluster `is_short_of_workers`,
+    /// Ends the quarantines that are over. If too many are out, or all the rest fail a probe, the cluster `is_short_of_workers`,
     /// and no probation is served: only those who still have their faults stay out.
     pub(crate) fn release(&mut self, now: Duration, is_short_of_workers: bool) {
         for record in self.records.values_mut().filter(|record| record.state == State::Quarantined) {

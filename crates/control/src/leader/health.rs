@@ -272,6 +272,11 @@ impl Health {
         failures.any(|failure| failure.alone_since.is_some())
     }
 
+    /// Whether all the `fit` workers fail some probe, so that none can be a witness of it.
+    pub(crate) fn lacks_witnesses(&self, fit: &BTreeSet<LinkId>) -> bool {
+        self.inquiries.values().any(|inquiry| inquiry.is_failed_by_all(fit))
+    }
+
     /// Whether none of these `workers` gets an answer from the store.
     pub(crate) fn is_store_down_for(&self, workers: &[LinkId]) -> bool {
         self.inquiries[&Probe::Ping].is_failed_by_all(&workers.iter().copied().collect())

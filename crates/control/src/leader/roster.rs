@@ -242,7 +242,8 @@ impl Roster {
             self.gate.prolong(now, &node.introduction.name);
         }
         let out_count = census.0.keys().filter(|link| self.is_quarantined(**link)).count();
-        self.gate.release(now, census.is_over_a_third(out_count));
+        let is_short_of_workers = census.is_over_a_third(out_count) || self.health.lacks_witnesses(&self.fit());
+        self.gate.release(now, is_short_of_workers);
     }
 
     /// A newcomer that owes probes is neither this nor fit.

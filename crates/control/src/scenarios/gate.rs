@@ -100,6 +100,14 @@ fn a_probation_ends_early_if_the_cluster_runs_short_of_workers() {
 }
 
 #[test]
+fn a_worker_on_probation_stands_in_for_the_only_other_once_that_loses_the_store() {
+    let mut story = Story::running(true);
+    story.crawl("b", 300).wait(20_000).crawl("b", 300).skip();
+    story.probe_takes = |name, probe, _| if (name, probe) == ("a", OBJECT) { NEVER } else { 10 };
+    assert_eq!(starts(story.stall(UPLOADS).suspicion(&["a"], OBJECT, 9_000)), "bbbbbb");
+}
+
+#[test]
 fn a_slow_worker_stays_until_a_busy_cluster_has_recovered_from_its_last_failover() {
     let losses: [fn(&mut Story) -> &mut Story; 3] = [
         |story| story.lose("f"),
