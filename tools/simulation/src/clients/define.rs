@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::DataType;
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
+use seamline_core::catalog::{Column, Definition, Kind, Noun, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
 use seamline_core::index::Truncation;
@@ -217,8 +217,12 @@ impl Session {
                     .any(|at| ids.iter().flatten().any(|&id| at.catalog.get(id).is_some_and(|it| it.is_ready())));
                 let was_ready = view.is_ready() || has_been_ready && Mark::WorkStalled.count() > 0;
                 // A cancel leaves a view that another reads, but it must end its backfill.
-                let is_kept_for_reader =
-                    view.failure().is_some() && audit.since(before).any(|at| at.has_had_reader_of(&ids));
+                // A refresh may begin that again within the same commit.
+                let fails_it = |it: &_| matches!(it, Definition::SetState(of, ViewState::Failed(_)) if *of == id);
+                let has_failed = audit.since(before).any(|at| {
+                    at.catalog.get(id).is_some_and(|it| it.failure().is_some()) || at.definitions.iter().any(fails_it)
+                });
+                let is_kept_for_reader = has_failed && audit.since(before).any(|at| at.has_had_reader_of(&ids));
                 let was_too_late = is_cancel && (was_ready || is_kept_for_reader) && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
