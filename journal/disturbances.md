@@ -37,6 +37,7 @@ So one run says little, and the rows for a lost zone can't be compared. A run wa
 | | half speed | 525 | 45 | 4.6 | ready, exact |
 | | rolling restart, with a simulation on its cores by mistake | 525 | 69 | 6.9 | ready, exact |
 | | rolling restart | 558 | 56 | 4.4 | ready 57 s after it, exact |
+| | half speed | 614 | 45 | 4.7 | ready, exact |
 
 Holding second homes alone was not enough. The three changes of each build were not measured apart, and the last build shed no view in these runs, so they say nothing of its steps.
 
