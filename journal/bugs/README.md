@@ -329,6 +329,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
 - [No garbage was deleted from a bucket that answers `DeleteObjects` with 404](bulk-deletes-answered-with-404.md)
 - [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
+- [Of two workers, a broken one stayed in during the other's probation](no-witness-during-a-probation.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
