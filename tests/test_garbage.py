@@ -53,7 +53,9 @@ def test_a_new_leader_deletes_the_garbage_of_its_own_term_while_it_keeps_the_old
     [catalog] = [it for it in older if b"ancient" in it.read_bytes()]
     cluster.start()
     patiently(cluster.sql, "DROP TABLE ancient")
+    cluster.sql("CREATE TABLE recent AS SELECT generate_series(1, 1000) AS n")
     newer = [it for it in set(objects.iterdir()) - older if "#" not in it.name]
+    cluster.sql("DROP TABLE recent")
     until(lambda: not all(it.exists() for it in newer), "garbage goes")
     cluster.pass_commits(10)
     assert catalog.exists()
