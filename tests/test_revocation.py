@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Upstream, outcome, refused, team, until
+from harness import Upstream, known_issue, outcome, refused, shows_bug, team, until
 from harness.dumps import dump, restore
 from test_security import basic
 
@@ -255,3 +255,13 @@ def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, newcomer, g
         subscribe(newcomer, before)
     assert subscribe(newcomer, after)[0] >= after
     assert subscribe("bob", before)[0] >= before
+
+
+@known_issue("a revocation on any newer relation counts for a dropped one, which that may have replaced")
+def test_a_block_reads_a_dropped_table_after_an_unrelated_revocation(cluster):
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+    cluster.sql("DROP TABLE orders", "CREATE TABLE other (n int)", "GRANT SELECT ON other TO analysts")
+    cluster.sql("REVOKE SELECT ON other FROM analysts")
+    with shows_bug("42501"):
+        assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]

@@ -298,3 +298,14 @@ def test_a_retention_deletes_a_local_time_of_an_easterly_zone_once_it_is_old(clu
     left = after_a_pass(cluster, "u")
     with shows_bug():
         assert not left
+
+
+@known_issue("where no zone is named, a stream's old row of UTC looks like a new one from the west")
+def test_a_retention_deletes_the_old_rows_of_an_idle_stream(cluster):
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    stream.send(1, [(1, cluster.value("SELECT localtimestamp") - timedelta(hours=3))])
+    stream.acknowledgement()
+    left = after_a_pass(cluster, "u")
+    with shows_bug():
+        assert not left
