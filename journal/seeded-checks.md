@@ -9,7 +9,7 @@ Then it gets that one too, and must succeed; without this half, a mistyped state
 
 We also considered comparing with PostgreSQL, as `test_rights.py` does. It has no sources, sinks or subscriptions, and its `INSERT` replaces nothing, so it can't judge just those statements that went wrong.
 
-On `586a21a3` the first version found only the `INSERT` and the `EXPLAIN`. It missed `RESTART IDENTITY` and `ADD COLUMN` on a Kafka table, because a user without ownership lacked the lesser right too. It now holds the nearest lesser right.
+On `586a21a3` the first version found only the `INSERT` and the `EXPLAIN`. It missed `RESTART IDENTITY` and `ADD COLUMN` on a Kafka table, because a user without ownership lacked the lesser right too. It now holds the nearest lesser right, and all four are found.
 It doesn't try odd spellings of names, or what stays open after a `REVOKE`; `test_stored_sql.py` and `test_revocation.py` do.
 
 ## Meanings
