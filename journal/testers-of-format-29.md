@@ -19,6 +19,7 @@ All testers were models, with 20 to 50 minutes each on real processes. The machi
 | transactions, rights and definitions | 9 | `SERIALIZABLE` missed a swap of tables, and the upgrade failed sound views on `now()`. Both were new. | cut links; shares of the catalog |
 | the store and workers' health | 7 | One machine's clock had two votes, which was new. A lone slow clock loses rows to a retention. | hung reads; the scrub on a damaged store |
 | memory and load control | 5 | A burst on one table shed another table's view, which was new. | Kafka on a full node; slow buckets |
+| those finds | 4 | Debezium's deletion still took the wrong row if an unlisted index's value was 0. So any unlisted field now makes it doubtful. | tokens across restores |
 
 Most of these were regressions, and each fix of one was tried by the tester's own case.
 
@@ -29,6 +30,7 @@ Most of these were regressions, and each fix of one was tried by the tester's ow
 
 ## Seen once, or only read
 
+- A `CREATE MATERIALIZED VIEW IF NOT EXISTS` that does nothing parts a serializable string. After tables are swapped back, the older token wins.
 - JDBC's `updateRow` fails, as results don't name their tables.
 - A JSON sink that is read back turns `jsonb` null into NULL.
 - A Kafka message with a byte-order mark is rejected without naming the mark. A password file with a second line is accepted, and its first line then fails.

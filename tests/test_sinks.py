@@ -1205,6 +1205,7 @@ def test_a_parent_may_get_another_key_under_a_cascade(small, receiver):
     small.sql(sink(receiver, "report", "t", primary_key="id"))
     await_epoch(small, receiver)
     small.sql("UPDATE t SET id = 9 WHERE id = 1")
-    ids, is_down = "SELECT id FROM report ORDER BY id", "SELECT state = 'down' FROM seamline.sinks"
-    until(lambda: receiver.sql(ids) != [(1,), (2,)] or small.value(is_down), "the sink has tried")
+    ids = "SELECT id FROM report ORDER BY id"
+    # The sink is down for a moment, while it sends all rows again.
+    until(lambda: receiver.sql(ids) != [(1,), (2,)], "the receiver has changed")
     assert receiver.sql(ids) == [(2,), (9,)]

@@ -76,7 +76,7 @@ impl Expectations {
         (has_other_identity || is_new).then(|| Expectation::Row {
             values: logged().filter_map(|it| Some((it, before.text(it).ok()?.into_owned()))).collect(),
             may_be_absent: self.may_lack_rows,
-            may_be_defaults: has_other_identity && !before.has_schema() && !before.has_unmatched_value(),
+            may_be_defaults: has_other_identity && !before.has_schema() && before.unmatched_bytes() == 0,
             is_new: !has_other_identity,
         })
     }

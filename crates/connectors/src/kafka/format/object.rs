@@ -223,16 +223,6 @@ impl Record for Object<'_> {
         self.unmatched_bytes
     }
 
-    fn has_unmatched_value(&self) -> bool {
-        let mut is_found = false;
-        let members = json::members(self.text, |name, value| {
-            is_found |=
-                self.columns().find(name).is_none() && !matches!(value, "null" | "0" | "0.0" | "false" | "\"\"" | "[]");
-            Ok(())
-        });
-        is_found || members.is_err()
-    }
-
     fn has_large_array(&self, column: usize) -> bool {
         let (presence, text) = self.values[column];
         let ty = self.columns().all[column].ty;

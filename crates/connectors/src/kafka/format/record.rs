@@ -40,9 +40,6 @@ pub trait Record {
     /// About how many bytes the fields have that match no column. It is 0 only if there are none.
     fn unmatched_bytes(&self) -> usize;
 
-    /// Whether any of those fields is neither null, zero nor empty.
-    fn has_unmatched_value(&self) -> bool;
-
     /// Whether upstream may have TOASTed this column's array. If it is missing, any array that matches no column may be it.
     fn has_large_array(&self, column: usize) -> bool;
 
