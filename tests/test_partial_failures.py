@@ -366,8 +366,8 @@ def test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_sec
 
 
 @pytest.mark.timed
-def test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_a_read_in_time(stack, launch):
-    """It can't fetch the latest catalog."""
+def test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_answers_a_read_in_time(stack, launch):
+    """It gets the latest catalog from the leader, and the rows from their owners."""
     bucket = stack.enter_context(Bucket())
     cluster = launch(**bucket.flags())
     relay = stack.enter_context(Relay(bucket.port))
@@ -375,6 +375,7 @@ def test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_a_
     relay.drops = lambda *_: True
     until(lambda: ("worker-2", "unreachable") in [row[:2] for row in cluster.states() or []], "it is left out")
     patiently(cluster.sql, "CREATE TABLE t (id bigint, v text)")
+    cluster.sql("INSERT INTO t VALUES (1, 'a')")
 
     def seconds_to_refuse(call):
         began = time.monotonic()
@@ -383,7 +384,9 @@ def test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_a_
         return time.monotonic() - began
 
     assert seconds_to_refuse(lambda: Stream(cluster, "t", SCHEMA, "p", 2).acknowledgement()) < 3
-    assert seconds_to_refuse(lambda: cluster.sql("SELECT * FROM t", worker=2)) < 7
+    began = time.monotonic()
+    assert cluster.sql("SELECT * FROM t", worker=2) == [(1, "a")]
+    assert time.monotonic() - began < 7
 
 
 @pytest.mark.timed

@@ -8,4 +8,4 @@
   One without the store held a stream for up to 12 s before that, while it tried to learn the catalog. So the half second holds for each step of the opening, and a snapshot's last attempt is cut short at 6 s.
 - **Cost.** A load balancer no longer sends reads to such a worker, though it may be able to serve them.
 - **Tests.** `test_streams_resume_within_ten_seconds_of_a_cut_between_the_only_two_workers`, `test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_seconds`,
-  `test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_a_read_in_time`.
+  `test_a_worker_that_is_left_out_for_its_store_refuses_a_stream_at_once_and_answers_a_read_in_time`.

@@ -1,0 +1,21 @@
+# What the fixes since `586a21a3` cost
+
+Both commits were built for release and run in turn, three times each, on a machine of 32 cores that ran nothing else. Its host had other tenants. Every run was exact.
+
+```sh
+seamline bench
+seamline bench --workers 2 --threads 2 --memory 8GiB --rows 5000000 --rate 25000 --standing 900 \
+    --scenario steady --seconds 36 --views speeding --check-one-copy
+```
+
+| | `586a21a3` | `10cb3022` |
+| --- | --: | --: |
+| the standard run: all eight views ready, s | 5.92, 6.46, 5.39 | 6.81, 5.31, 6.12 |
+| most staleness, s | 1.22, 1.36, 1.11 | 1.20, 1.19, 1.14 |
+| peak memory, MiB | 2261, 2538, 2287 | 2561, 2265, 2521 |
+| 900 views: µs a change | 31.4, 31.0, 32.6 | 35.3, 32.0, 30.8 |
+| bytes written for a change | 499, 496, 520 | 534, 517, 517 |
+| most staleness, s | 1.12, 1.12, 1.16 | 1.12, 1.12, 1.16 |
+| peak memory, MiB | 1296, 1309, 1346 | 1291, 1267, 1364 |
+
+No median has risen beyond the earlier commit's range. Three runs can't exclude a cost of some percent.
