@@ -246,7 +246,6 @@ def test_floods_that_begin_on_many_tables_at_once_make_no_view_trail(launch):
         assert all(worst_s <= PROMISE_S and not trailing for worst_s, trailing in seconds), seconds
 
 
-@known_issue("when rows suddenly cost over twice as much in a flood, two intakes in a row are too long", strict=False)
 def test_a_flood_whose_rows_become_dearer_leaves_unrelated_views_fresh(launch):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     cluster.sql("CREATE TABLE t (n bigint, k bigint)")
@@ -260,8 +259,7 @@ def test_a_flood_whose_rows_become_dearer_leaves_unrelated_views_fresh(launch):
     stopped.set()
     pulse.await_catch_up()
     assert_exact(cluster, "v0", "v9")
-    with shows_bug():
-        assert worst_s <= PROMISE_S
+    assert worst_s <= PROMISE_S
 
 
 def test_a_rescan_from_the_store_holds_up_no_other_view(launch):

@@ -1,6 +1,7 @@
 """A finite load holds back only its own writer, at whatever pace it is sent."""
 
 import json
+import os
 import time
 
 import pyarrow as pa
@@ -9,13 +10,15 @@ import pytest
 from harness import Stream, in_background, known_issue, shows_bug, until
 from harness.loads import USUAL, hashed
 
-SHEDS = known_issue("a finite load that is paced at twice the capacity makes its table's views trail", strict=False)
-BATCHES = 100
+LONG = [
+    pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS"),
+    known_issue("a finite load that is paced at twice the capacity for over 12 s makes its table's views trail", strict=False),
+]
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize("apart_s", [0, pytest.param(0.1, marks=SHEDS)])
-def test_a_finite_load_makes_no_view_trail(launch, apart_s):
+@pytest.mark.parametrize(("batches", "apart_s"), [(100, 0), (100, 0.1), pytest.param(300, 0.1, marks=LONG)])
+def test_a_finite_load_makes_no_view_trail(launch, batches, apart_s):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     views = [f"v{i} AS SELECT count(*) FROM events WHERE {hashed(6, f'(n + {i})::text')} < '8'" for i in range(10)]
     cluster.sql("CREATE TABLE events (n bigint)", *(f"CREATE MATERIALIZED VIEW {view}" for view in views))
@@ -25,13 +28,13 @@ def test_a_finite_load_makes_no_view_trail(launch, apart_s):
     stream, began, trailed = Stream(cluster, "events", batch.schema), time.monotonic(), set()
 
     def send():
-        for offset in range(1, BATCHES + 1):
+        for offset in range(1, batches + 1):
             stream.send_raw(batch, json.dumps({"offset": offset}))
             time.sleep(max(0, began + offset * apart_s - time.monotonic()))
 
     def is_loaded():
         trailed.update(name for [name] in cluster.sql("SELECT name FROM seamline.views WHERE trailing"))
-        return cluster.sql(f"SELECT 1 FROM seamline.source_offsets WHERE last_offset = {BATCHES}")
+        return cluster.sql(f"SELECT 1 FROM seamline.source_offsets WHERE last_offset = {batches}")
 
     in_background(send)
     until(is_loaded, "all is loaded")

@@ -27,6 +27,8 @@ pub struct Barrier {
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
     pub data_epoch: bool,
+    /// Whether it also takes those that no longer fit their tables' quotas, as for a `FLUSH`.
+    pub takes_all: bool,
     /// Whether any worker holds too much that is not yet stored or merged. All streams then wait, as each feeds all workers.
     pub congested: bool,
     /// Whether no merge may take effect until a later barrier, as other workers are about to take these runs over.

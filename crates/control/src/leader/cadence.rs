@@ -33,6 +33,7 @@ pub(crate) struct DueBarrier {
     pub(crate) epoch: Epoch,
     pub(crate) commit: bool,
     pub(crate) data_epoch: bool,
+    pub(crate) takes_all: bool,
 }
 
 /// A barrier that has been sent.
@@ -80,6 +81,8 @@ pub(crate) struct Cadence {
     must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     must_commit: bool,
+    /// Whether the next commit goes [ahead of data epochs](Self::expedite_commit).
+    is_expedited: bool,
     /// Whether barriers go at once, until one has begun a [reserved](Self::reserve_epoch) epoch.
     wants_reserved: bool,
     pub(crate) held: bool,
@@ -113,6 +116,7 @@ impl Cadence {
             skips_epoch: false,
             must_take_in: false,
             must_commit: true,
+            is_expedited: false,
             wants_reserved: false,
             held: false,
             settings,
@@ -176,6 +180,17 @@ impl Cadence {
         self.must_commit |= self.held || !self.settings.early_commit;
     }
 
+    /// Has the next commit go ahead of the next data epoch, as it relieves the cluster. In a flood it would otherwise wait for two.
+    pub(crate) fn expedite_commit(&mut self) {
+        self.is_expedited = self.settings.early_commit && !self.held;
+    }
+
+    /// Until when data epochs wait for an expedited commit. They still get half of the time, and come [`MAX_PERIOD`] apart.
+    fn data_waits_until(&self) -> Duration {
+        let until = self.last.data_epoch_at + (2 * self.data_epoch_took).min(MAX_PERIOD);
+        if self.is_expedited { until } else { Duration::ZERO }
+    }
+
     /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
     pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
@@ -203,13 +218,12 @@ impl Cadence {
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
-        let at_once =
-            (self.is_trial_next || self.wants_reserved || self.is_commit_urgent() || self.is_asked(Need::DataEpoch))
-                .then_some(finished_at);
+        let at_once = (self.is_trial_next || self.wants_reserved || self.is_commit_urgent()).then_some(finished_at);
+        let called = self.is_asked(Need::DataEpoch).then(|| finished_at.max(self.data_waits_until()));
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
         let regular = self.planned_trial.map(|(at, _)| at).or(regular);
-        [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
+        [at_once, called, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
     }
 
     /// The barrier to send now, if any.
@@ -240,7 +254,9 @@ impl Cadence {
                 false => self.must_commit || is_regular && !(early_commit && is_recent),
             }
         };
-        let data_epoch = !is_reserved && (std::mem::take(&mut self.must_take_in) || is_wanted || is_trial);
+        let is_wanted = is_wanted && (self.must_commit || now >= self.data_waits_until());
+        let takes_all = !is_reserved && std::mem::take(&mut self.must_take_in);
+        let data_epoch = takes_all || !is_reserved && (is_wanted || is_trial);
 
         if std::mem::take(&mut self.skips_epoch) {
             self.last.epoch = self.next_epoch();
@@ -254,8 +270,9 @@ impl Cadence {
         }
         if commit {
             (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
+            self.is_expedited = false;
         }
-        Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch })
+        Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch, takes_all })
     }
 
     /// The time from one regular commit's data epoch to the next. Staleness peaks at this plus the next commit's latency.
@@ -351,6 +368,25 @@ mod tests {
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
         let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));
+    }
+
+    #[test]
+    fn an_expedited_commit_goes_ahead_of_a_floods_next_data_epoch_unless_an_upload_takes_long() {
+        for (published_at, data_goes_first) in [(2900, false), (9000, true)] {
+            let (mut cadence, at) =
+                (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
+            cadence.next(at(1500));
+            cadence.finished(at(2700));
+            [Need::DataEpoch, Need::Commit].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
+            cadence.expedite_commit();
+            let first = (2700..=3500).find_map(|now| {
+                (now == published_at).then(|| cadence.published(at(now)));
+                let barrier = cadence.next(at(now))?;
+                cadence.finished(at(now));
+                Some((barrier.commit, barrier.data_epoch)).filter(|&it| it != (false, false))
+            });
+            assert_eq!(first, Some((!data_goes_first, data_goes_first)));
+        }
     }
 
     #[test]

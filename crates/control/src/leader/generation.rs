@@ -380,8 +380,10 @@ impl LiveGeneration {
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
         }
-        if commands::is_drop(&self.catalog, &command) {
-            self.uncommitted.drops.push((asker, command.clone()));
+        let is_drop = commands::is_drop(&self.catalog, &command);
+        self.uncommitted.drops.extend(is_drop.then(|| (asker, command.clone())));
+        if is_drop || matches!(command.inner(), Command::SetRateLimit(..)) {
+            self.cadence.expedite_commit();
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let is_staging = matches!(command.inner(), Command::Stage(_));
@@ -571,10 +573,14 @@ impl LiveGeneration {
     ) {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
-        let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
-        // A commit whose own epoch has only just ended is slow, and no outage.
-        let is_outage =
-            self.is_stuck(now) && self.committing.as_ref().is_some_and(|it| it.epoch.next() < self.next_epoch());
+        let usual_gap = builds.load.usual_gap();
+        let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER.max(usual_gap));
+        // A commit whose own epoch has only just ended is slow, and no outage. So is one that takes no longer than usual.
+        let is_outage = self.is_stuck(now)
+            && self
+                .committing
+                .as_ref()
+                .is_some_and(|it| it.epoch.next() < self.next_epoch() && now > it.barrier_at.elapsed + usual_gap);
         let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !is_outage);
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
@@ -713,7 +719,7 @@ impl LiveGeneration {
         if !self.goes_on() || now.elapsed < self.not_before() {
             return None;
         }
-        let DueBarrier { epoch, commit, data_epoch } = self.cadence.next(now.elapsed)?;
+        let DueBarrier { epoch, commit, data_epoch, takes_all } = self.cadence.next(now.elapsed)?;
         let (then, uptime) = self.last_uptime;
         let uptime = uptime + (now.elapsed - then).min(self.max_uptime_step);
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
@@ -775,6 +781,7 @@ impl LiveGeneration {
             uptime,
             commit,
             data_epoch,
+            takes_all,
             congested,
             pauses_merges: self.pauses_merges,
             definitions,

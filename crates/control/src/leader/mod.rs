@@ -567,9 +567,7 @@ impl Leader {
         self.builds.retain(&live.catalog);
         self.builds.committed(&catalog, &commit.trailing);
         let gap = self.commit.as_ref().and_then(|last| commit.barrier_at.duration_since(last.barrier_at).ok());
-        if let Some(outage) = gap.filter(|&gap| gap > live.max_uptime_step) {
-            self.builds.load.note_outage(outage);
-        }
+        self.builds.load.note_commit(gap.unwrap_or_default(), live.max_uptime_step);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         self.skipped_epochs = 0;
         self.silent.clear();

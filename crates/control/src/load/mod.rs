@@ -94,6 +94,8 @@ pub(crate) struct Load {
     /// That of all their backlogs together, and for how long those have lately grown, less the time for which they haven't.
     headway: Headway,
     losing_for: Duration,
+    /// The times between the last three commits.
+    gaps: [Duration; 2],
     /// For how much longer a full cluster may be clearing the backlog of an outage.
     clears_for: Duration,
     /// For how long data epochs have left a reserve, since the last outage.
@@ -101,7 +103,7 @@ pub(crate) struct Load {
     /// Whether epochs are long for a new generation's backlog and cold caches. Views that were shed for those would only be later.
     pub(crate) is_recovering: bool,
     entrants: BTreeMap<RelationId, Entrant>,
-    /// The youngest views, if the last data epoch was long and left no reserve.
+    /// The youngest views, if the next data epoch may well miss the deadline.
     suspects: Vec<RelationId>,
 }
 
@@ -173,9 +175,17 @@ impl Load {
         }
     }
 
-    /// Notes that nothing was committed for so long.
-    pub(crate) fn note_outage(&mut self, length: Duration) {
-        (self.clears_for, self.spare_for) = (self.clears_for + length * CLEARING_PER_OUTAGE, Duration::ZERO);
+    /// Notes a commit that has come a `gap` after the last. That was an outage if it is over `max_gap`, and over twice the usual one.
+    pub(crate) fn note_commit(&mut self, gap: Duration, max_gap: Duration) {
+        if gap > max_gap.max(2 * self.usual_gap()) {
+            (self.clears_for, self.spare_for) = (self.clears_for + gap * CLEARING_PER_OUTAGE, Duration::ZERO);
+        }
+        self.gaps = [self.gaps[1], gap];
+    }
+
+    /// The time that commits are apart of late. A cluster that is always so slow has no outage, but lacks room.
+    pub(crate) fn usual_gap(&self) -> Duration {
+        self.gaps[0].min(self.gaps[1])
     }
 
     /// Counts the time from one epoch to the next.
@@ -199,6 +209,8 @@ impl Load {
     /// Puts a view on trial in the next epoch, which must be a data epoch.
     pub(crate) fn enter(&mut self, view: RelationId, entrant: Entrant) {
         self.entrants.insert(view, entrant);
+        // Views that have left a reserve are not to be stopped for an entrant's time.
+        self.suspects.retain(|_| self.steady > MAX_LOAD);
     }
 
     /// Forgets the trial of a generation that has ended.
@@ -270,9 +282,10 @@ impl Load {
                 .or_else(|| choose(needed, length, &times, catalog, |_| took > EPOCH_DEADLINE))
         };
         let mut shed = if must_shed { excess(MAX_PERIOD.mul_f64(MAX_LOAD)) } else { None }.unwrap_or_default();
-        // The next epoch may take twice as long, if a slowdown has begun late in this one.
-        let is_at_risk =
+        // The next epoch may take twice as long, if a slowdown has begun late in this one or begins before then.
+        let is_long =
             self.last_length > EPOCH_DEADLINE / 2 && (share(took, period) > MAX_LOAD || self.last_length > MAX_PERIOD);
+        let is_at_risk = is_long || period.min(MAX_PERIOD) + 2 * took > 2 * EPOCH_DEADLINE;
         let lengths = [needed.min(MAX_PERIOD).mul_f64(SAFE_LOAD), MAX_PERIOD.mul_f64(MAX_LOAD)];
         self.suspects =
             lengths.into_iter().filter(|_| is_at_risk && !self.is_recovering).find_map(excess).unwrap_or_default();

@@ -203,6 +203,15 @@ fn a_view_gets_its_verdict_although_each_epoch_is_as_long_as_a_stuck_commit() {
 }
 
 #[test]
+fn commits_that_are_always_far_apart_are_no_outage_and_put_no_verdict_off() {
+    assert_eq!(committed_state(backfilling(true).live(120, false, |_| 8000)), "failed");
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| fall_behind(report));
+    (0..32).for_each(|_| _ = story.stall(UPLOADS).wait(20_000).resume());
+    assert_eq!(committed_state(&story), "failed");
+}
+
+#[test]
 fn a_full_cluster_neither_refuses_a_paused_view_nor_keeps_out_one_that_has_trailed() {
     let mut story = backfilling(true);
     story.command(Command::SetRateLimit("v".into(), Some(0))).live(100, true, |_| 300).resume();

@@ -166,6 +166,11 @@ impl Quotas {
         }
     }
 
+    /// Has no later sample held against an earlier one, as other views run now. Twice the rows in the same time would pass for a fixed cost.
+    pub fn forget_samples(&mut self) {
+        self.costs.0.lock().values_mut().for_each(|cost| cost.anchor = None);
+    }
+
     /// Shares out the next data epoch by the demands of the last.
     pub fn share_out(&mut self, demands: &[Demand]) {
         self.limit = fair_limit(demands.iter().map(|it| self.seconds(it.table, it.rows)).collect(), self.workers);

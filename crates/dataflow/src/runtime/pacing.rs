@@ -101,6 +101,9 @@ impl Pacing {
         for (table, &sample) in &samples {
             self.quotas.observe(*table, sample, absent.get(table).copied().unwrap_or(0), cut_short.contains(table));
         }
+        if !epoch.stopped.is_empty() {
+            self.quotas.forget_samples();
+        }
         if barrier.data_epoch || !epoch.demands.is_empty() {
             self.quotas.share_out(epoch.demands);
         }

@@ -363,6 +363,7 @@ impl Cluster {
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let rejoining = std::mem::take(&mut self.rejoining);
         Barrier {
+            takes_all: false,
             pauses_merges: false,
             epoch: self.epoch,
             at,

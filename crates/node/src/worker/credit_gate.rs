@@ -9,7 +9,11 @@
 //!
 //! A quota falls when an epoch takes long. But much of an epoch's cost is fixed, so smaller epochs make each row dearer, and a
 //! cluster that is behind would stay so. A table's *credits* therefore always cover its [steady rate](super::inflow), and the
-//! quota limits only what comes on top of that.
+//! quota limits only what comes on top of that. Room for the steady rows is kept, and they wait in no line. So a flood
+//! doesn't hold back its table's steady producers.
+//!
+//! An epoch is filled while the one before it runs, by quotas that this one may prove too high. So as it begins, the gate
+//! says which of its writes [still fit](CreditGate::still_fit).
 //!
 //! A write takes the turn of the oversize, and then its tables in the order of their ids. So no two wait for each other.
 
@@ -41,8 +45,19 @@ struct State {
     quotas: BTreeMap<RelationId, Quota>,
     rates: BTreeMap<RelationId, Rate>,
     /// The rows of all [`Ticket`]s, and whether one is oversize.
-    rows: BTreeMap<RelationId, u64>,
+    admitted: Admitted,
     has_oversize: bool,
+}
+
+/// The rows of one epoch, by table.
+#[derive(Default)]
+struct Admitted(BTreeMap<RelationId, Rows>);
+
+#[derive(Clone, Copy, Default)]
+struct Rows {
+    all: u64,
+    /// Those of batches within their producers' steady rates.
+    steady: u64,
 }
 
 /// Some rows' share of their tables' quotas, until it is dropped.
@@ -50,6 +65,18 @@ pub(super) struct Ticket {
     state: watch::Sender<State>,
     pub(super) rows: Vec<(RelationId, u64)>,
     pub(super) is_oversize: bool,
+    is_steady: bool,
+}
+
+impl Admitted {
+    fn add(&mut self, table: RelationId, rows: i64, is_steady: bool) {
+        let Rows { all, steady } = self.0.entry(table).or_default();
+        *all = all.strict_add_signed(rows);
+        *steady = steady.strict_add_signed(if is_steady { rows } else { 0 });
+        if *all == 0 {
+            self.0.remove(&table);
+        }
+    }
 }
 
 impl State {
@@ -70,14 +97,21 @@ impl State {
             .is_some_and(|quota| rows > steady.max(quota.rows.saturating_add(steady.min(quota.rows / 2))))
     }
 
-    /// Whether the next data epoch has capacity for this many more `rows` of a table. Its first write always fits.
-    fn fits(&self, table: RelationId, rows: u64) -> bool {
-        let Some(rows) = self.rows.get(&table).map(|taken| taken + rows) else { return true };
-        let share = |(table, rows): (&_, &u64)| {
-            self.quotas.get(table).map_or(0.0, |it| it.share_per_row * rows.saturating_sub(self.steady(*table)) as f64)
+    /// Whether a data epoch with these `admitted` rows has capacity for this many more `rows` of a table. Its first write always fits.
+    fn fits(&self, Admitted(admitted): &Admitted, table: RelationId, rows: u64) -> bool {
+        let Some(taken) = admitted.get(&table) else { return true };
+        let kept = self.rates.get(&table).map_or(0, |rate| rate.expected_rows.saturating_sub(taken.steady));
+        let share = |table, rows: u64| {
+            self.quotas.get(&table).map_or(0.0, |it| it.share_per_row * rows.saturating_sub(self.steady(table)) as f64)
         };
-        let has_little = share((&table, &rows)) <= RESERVED_SHARE / self.rows.len() as f64;
-        !self.exceeds_credits(table, rows) && (has_little || self.rows.iter().map(share).sum::<f64>() < 1.0)
+        let has_little = share(table, taken.all + rows) <= RESERVED_SHARE / admitted.len() as f64;
+        !self.exceeds_credits(table, taken.all + kept + rows)
+            && (has_little || admitted.iter().map(|(&table, rows)| share(table, rows.all)).sum::<f64>() < 1.0)
+    }
+
+    /// Whether so many more steady `rows` are within the room that is kept for those.
+    fn has_kept_room(&self, table: RelationId, rows: u64) -> bool {
+        self.admitted.0.get(&table).map_or(0, |taken| taken.steady) + rows <= self.steady(table)
     }
 }
 
@@ -97,7 +131,8 @@ impl CreditGate {
         let state = self.state.borrow();
         for (table, &rows) in rows {
             let Some(quota) = state.quotas.get(table) else { continue };
-            let (Rate { steady, claimed, behind }, rows) = (rates.get(table).copied().unwrap_or_default(), rows as f64);
+            let (Rate { steady, claimed, behind, .. }, rows) =
+                (rates.get(table).copied().unwrap_or_default(), rows as f64);
             let taken_rate = rows / period.as_secs_f64().max(f64::EPSILON);
             // Shedding is for the sake of the views that stay.
             let max_claim = taken_rate * quota.readers.saturating_sub(1).min(MAX_OVERLOAD) as f64;
@@ -114,6 +149,30 @@ impl CreditGate {
         }
     }
 
+    /// For each of an epoch's `tickets`, whether it would have passed in that order by the present quotas.
+    pub(super) fn still_fit<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Vec<bool> {
+        let (state, mut admitted) = (self.state.borrow(), Admitted::default());
+        let fits = |Ticket { rows, is_steady, .. }: &Ticket| {
+            let fits = *is_steady || rows.iter().all(|&(table, rows)| state.fits(&admitted, table, rows));
+            rows.iter().for_each(|&(table, rows)| admitted.add(table, rows as i64, *is_steady));
+            fits
+        };
+        tickets.map(fits).collect()
+    }
+
+    /// Lets the `rows` of a steady producer pass at once, if there is kept room for them.
+    pub(super) fn pass_steady(&self, rows: &BTreeMap<RelationId, u64>) -> Option<Ticket> {
+        rows.iter().all(|(&table, &rows)| self.state.borrow().has_kept_room(table, rows)).then(|| {
+            let mut ticket = self.ticket(true);
+            rows.iter().for_each(|(&table, &rows)| ticket.add(table, rows));
+            ticket
+        })
+    }
+
+    fn ticket(&self, is_steady: bool) -> Ticket {
+        Ticket { state: self.state.clone(), rows: Vec::new(), is_oversize: false, is_steady }
+    }
+
     /// Waits until the next epoch can take these `rows`. While it waits for an early data epoch, it holds what
     /// `call_data_epoch` returns.
     pub(super) async fn pass<T>(&self, rows: BTreeMap<RelationId, u64>, call_data_epoch: impl Fn() -> T) -> Ticket {
@@ -123,16 +182,16 @@ impl CreditGate {
         loop {
             // It holds nothing during this wait, which is long.
             let _ = self.state.subscribe().wait_for(|state| !must_wait(state)).await;
-            let mut ticket = Ticket { state: self.state.clone(), rows: Vec::new(), is_oversize: false };
+            let mut ticket = self.ticket(false);
             if !oversize(&self.state.borrow()).is_empty() {
                 let _first = self.first_in_line(None, |state| !state.has_oversize, &call_data_epoch).await;
                 self.state.send_modify(|state| state.has_oversize = true);
                 ticket.is_oversize = true;
             }
             for (&table, &rows) in &rows {
-                let _first = self.first_in_line(Some(table), |state| state.fits(table, rows), &call_data_epoch).await;
-                self.state.send_modify(|state| *state.rows.entry(table).or_default() += rows);
-                ticket.rows.push((table, rows));
+                let fits = |state: &State| state.fits(&state.admitted, table, rows);
+                let _first = self.first_in_line(Some(table), fits, &call_data_epoch).await;
+                ticket.add(table, rows);
             }
             if !must_wait(&self.state.borrow()) {
                 return ticket;
@@ -158,12 +217,18 @@ impl CreditGate {
     }
 }
 
+impl Ticket {
+    fn add(&mut self, table: RelationId, rows: u64) {
+        self.state.send_modify(|state| state.admitted.add(table, rows as i64, self.is_steady));
+        self.rows.push((table, rows));
+    }
+}
+
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.state.send_modify(|state| {
             state.has_oversize &= !self.is_oversize;
-            self.rows.iter().for_each(|(table, rows)| *state.rows.entry(*table).or_default() -= rows);
-            state.rows.retain(|_, rows| *rows > 0);
+            self.rows.iter().for_each(|&(table, rows)| state.admitted.add(table, -(rows as i64), self.is_steady));
         });
     }
 }

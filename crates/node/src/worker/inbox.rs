@@ -1,14 +1,17 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
-//! All that is admitted goes into one epoch: the next data epoch, or the very next if a statement waits. So bounding
+//! What is admitted goes into one epoch: the next data epoch, or the very next if a statement waits. So bounding
 //! the inbox bounds the epoch, and gives clients backpressure. Its [credit gate](super::credit_gate) bounds the time,
 //! and its capacity the memory. Much of an epoch's cost is fixed, so it asks for no data epoch before a write has to
 //! wait for either.
 //!
+//! If quotas have fallen meanwhile, a stream's last batches stay for the epoch after, as if they had been admitted later. So
+//! rows that turn costly make no two long epochs in a row. They stay only once, as they hold capacity that others may wait for.
+//!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,11 +24,11 @@ use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::binding::Binding;
-use seamline_core::source_writer::{Batch, Offset};
+use seamline_core::source_writer::Batch;
 use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Write};
 use seamline_core::{Barrier, Catalog, Epoch, EpochReport, ProducerRates, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Host, Quota, offsets};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::credit_gate::{CreditGate, Ticket};
@@ -72,6 +75,8 @@ pub(super) struct Inbox {
     inflow: Inflow,
     /// How many [`Call`]s there are.
     calls: AtomicUsize,
+    /// Is told whenever an epoch has taken its writes.
+    emptied: Notify,
     closed: CancellationToken,
     /// See [`Barrier::congested`]. So it is too while the store lacks its reserve, and until that is known.
     congested: watch::Sender<bool>,
@@ -99,38 +104,45 @@ struct State {
 
 #[derive(Default)]
 struct Admitted {
-    writes: Vec<Write>,
-    writers: Vec<Writer>,
-    permits: Vec<CapacityPermit>,
-    /// For each writer that is a stream, its table.
-    streams: Vec<Option<RelationId>>,
-    offsets: BTreeMap<Key, Offset>,
-    /// What the producers' batches took for granted, and whether any of that has ceased to hold.
-    bindings: Vec<Binding>,
-    is_outdated: bool,
+    entries: Vec<Entry>,
     is_awaited: bool,
     is_hurried: bool,
 }
 
+/// A statement's write, or a batch.
+struct Entry {
+    batch: Batch,
+    origin: Origin,
+    /// What a producer's batch took for granted, and whether that has ceased to hold.
+    binding: Binding,
+    is_outdated: bool,
+    /// Whether it goes into the next epoch whatever its quota, as it is awaited or has stayed once.
+    is_overdue: bool,
+    permit: CapacityPermit,
+    receipt: oneshot::Sender<Receipt>,
+}
+
+/// Where a write comes from. The writes of one origin keep their order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    Statements,
+    Producer(Key),
+    /// They count as one, as a connector's order can span tables and producers.
+    Connectors,
+}
+
 impl Admitted {
-    /// Takes all but the batches of the streams into `paused` tables.
-    fn take_except(&mut self, paused: &[RelationId]) -> Self {
-        let mut all = take(self);
-        if paused.is_empty() {
-            return all;
+    /// Takes all but the batches of the streams into `paused` tables, and those after the last of their origin that `fits`.
+    fn take_except(&mut self, paused: &[RelationId], mut fits: Vec<bool>) -> Vec<Entry> {
+        let mut origins = BTreeSet::from([&Origin::Statements]);
+        for (entry, fits) in self.entries.iter_mut().zip(&mut fits).rev() {
+            origins.extend((replace(&mut entry.is_overdue, true) || *fits).then_some(&entry.origin));
+            let is_paused = entry.batch.offsets.first().is_some_and(|(table, ..)| paused.contains(table));
+            *fits = origins.contains(&entry.origin) && !is_paused;
         }
-        self.bindings = all.bindings;
-        self.offsets.extend(all.offsets.extract_if(.., |(table, _), _| paused.contains(table)));
-        let (mut taken, mut writes) = (Self { offsets: all.offsets, ..Self::default() }, all.writes.into_iter());
-        for ((writer, permit), stream) in all.writers.into_iter().zip(all.permits).zip(all.streams) {
-            let to = if stream.is_some_and(|table| paused.contains(&table)) { &mut *self } else { &mut taken };
-            to.writes.extend(writes.by_ref().take(writer.1));
-            to.writers.push(writer);
-            to.permits.push(permit);
-            to.streams.push(stream);
-        }
-        self.is_outdated = all.is_outdated;
-        taken
+        *self = Self { entries: take(&mut self.entries), ..Self::default() };
+        let mut fits = fits.into_iter();
+        self.entries.extract_if(.., |_| fits.next() == Some(true)).collect()
     }
 }
 
@@ -147,6 +159,7 @@ impl Inbox {
             credit_gate: CreditGate::default(),
             inflow,
             calls: AtomicUsize::new(0),
+            emptied: Notify::new(),
             closed: CancellationToken::new(),
             congested: watch::Sender::new(true),
             state: Mutex::new(Some(State { taken: terms.epoch(), ..State::default() })),
@@ -178,7 +191,8 @@ impl Inbox {
         }
     }
 
-    pub(super) async fn capacity_for(&self, writes: &[Write]) -> Result<CapacityPermit> {
+    /// Waits until the next epoch can take these `writes`, which are a batch of this `producer` if they have one.
+    pub(super) async fn capacity_for(&self, writes: &[Write], producer: Option<&str>) -> Result<CapacityPermit> {
         let (mut rows_by_table, mut bytes) = (BTreeMap::new(), BYTES_PER_WRITE);
         for (table, rows) in writes.iter().flat_map(rows_of) {
             bytes += self.row_sizes.displaced_by(table, rows.num_rows()).max(batches::charge(&rows, 0));
@@ -188,8 +202,12 @@ impl Inbox {
         let _waiting = self.inflow.arrive(&rows_by_table);
         // Statements wait for this too, as a client whose statement has timed out sends the next.
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
-        let passing = self.credit_gate.pass(rows_by_table.clone(), || self.call_data_epoch());
-        let rows = self.closed.run_until_cancelled(passing).await.ok_or_else(recovering)?;
+        let rows = tokio::select! {
+            biased;
+            () = self.closed.cancelled() => return Err(recovering()),
+            Some(ticket) = self.pass_as_steady(producer, &rows_by_table) => ticket,
+            ticket = self.credit_gate.pass(rows_by_table.clone(), || self.call_data_epoch()) => ticket,
+        };
         let bytes = bytes.min(self.capacity) as u32;
         let mut capacity = pin!(self.free_capacity.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
         if let Poll::Ready(capacity) = poll!(&mut capacity) {
@@ -197,6 +215,19 @@ impl Inbox {
         }
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
         Ok(CapacityPermit { bytes: capacity.await?, rows })
+    }
+
+    /// Waits for an epoch in which these `rows` are within the steady rate of their `producer`, if they have one.
+    async fn pass_as_steady(&self, producer: Option<&str>, rows: &BTreeMap<RelationId, u64>) -> Option<Ticket> {
+        loop {
+            let emptied = self.emptied.notified();
+            if self.inflow.offer(producer?, rows)
+                && let Some(ticket) = self.credit_gate.pass_steady(rows)
+            {
+                return Some(ticket);
+            }
+            emptied.await;
+        }
     }
 
     fn call_data_epoch(&self) -> Call<'_> {
@@ -224,15 +255,14 @@ impl Inbox {
     ) -> Result<Pending> {
         let mut state = self.state.lock();
         check_not_overtaken(state.as_ref(), commits)?;
-        Ok(self.admit(&mut state, capacity, vec![write], |next, epoch| {
-            next.streams.push(None);
-            self.await_commit(next, epoch);
-        }))
+        let batch = Batch { writes: vec![write], offsets: Vec::new() };
+        Ok(self.admit(&mut state, capacity, batch, Origin::Statements, Binding::default()))
     }
 
     /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
     pub(super) fn hasten(&self) {
         if let Some(State { taken, next, .. }) = &mut *self.state.lock() {
+            next.entries.iter_mut().for_each(|entry| entry.is_overdue = true);
             self.await_commit(next, taken.next());
         }
     }
@@ -247,7 +277,7 @@ impl Inbox {
     /// binding no longer holds, it goes into the commit that has the change, and counts as before that.
     pub(super) fn note_catalog(&self, catalog: &Catalog) {
         if let Some(State { next, .. }) = &mut *self.state.lock() {
-            next.is_outdated |= next.bindings.iter().any(|binding| binding.check(catalog).is_err());
+            next.entries.iter_mut().for_each(|entry| entry.is_outdated |= entry.binding.check(catalog).is_err());
         }
     }
 
@@ -255,69 +285,75 @@ impl Inbox {
     pub(super) fn admit_batch(
         &self,
         capacity: CapacityPermit,
-        Batch { writes, offsets }: Batch,
+        batch: Batch,
+        origin: Origin,
         binding: Binding,
     ) -> Pending {
-        let producer = offsets.first().map_or("", |(_, producer, _)| producer);
-        self.inflow.admit(producer, &capacity.rows.rows, capacity.bytes.num_permits());
-        let table = offsets.first().map(|&(table, ..)| table);
-        let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
-        self.admit(&mut self.state.lock(), capacity, writes, |next, _| {
-            next.streams.push(table);
-            next.offsets.extend(offsets);
-            if next.bindings.last() != Some(&binding) {
-                next.bindings.push(binding);
-            }
-        })
+        self.inflow.admit(producer_of(&batch), &capacity.rows.rows, capacity.bytes.num_permits());
+        self.admit(&mut self.state.lock(), capacity, batch, origin, binding)
     }
 
     fn admit(
         &self,
         state: &mut Option<State>,
-        capacity: CapacityPermit,
-        writes: Vec<Write>,
-        also: impl FnOnce(&mut Admitted, Epoch),
+        permit: CapacityPermit,
+        batch: Batch,
+        origin: Origin,
+        binding: Binding,
     ) -> Pending {
-        let (writer, receipt) = oneshot::channel();
+        let (receipt, pending) = oneshot::channel();
         if let Some(state) = state {
             let State { taken, next, .. } = state;
-            next.writers.push((writer, writes.len()));
-            next.writes.extend(writes);
-            next.permits.push(capacity);
-            also(next, taken.next());
+            if origin == Origin::Statements {
+                self.await_commit(next, taken.next());
+            }
+            next.entries.push(Entry { batch, origin, binding, is_outdated: false, is_overdue: false, permit, receipt });
             self.hurry_if_full(state);
         }
-        Pending(receipt)
+        Pending(pending)
     }
 
     /// A bulk load should be limited by the work that it causes, not by the timer. A write that waits for capacity has been
     /// given what there was.
     fn hurry_if_full(&self, State { taken, next, .. }: &mut State) {
         let is_full = self.free_capacity.available_permits() == 0 || self.calls.load(Relaxed) > 0;
-        if is_full && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
+        if is_full && next.entries.iter().any(|it| !it.batch.writes.is_empty()) && !replace(&mut next.is_hurried, true)
+        {
             self.leader.report(Progress::Needs(Need::DataEpoch, taken.next()));
         }
     }
 
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's. So are the streams into `paused` tables, unless
-    /// they could keep other writes waiting.
+    /// they could keep other writes waiting; and the batches that no longer fit, unless anyone waits for them.
     pub(super) fn take(&self, barrier: &Barrier, paused: &[RelationId]) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         if barrier.data_epoch {
             state.held_back = self.inflow.begin_data_epoch();
         }
-        let is_last_chance = barrier.commit && state.next.is_outdated;
+        let is_last_chance = barrier.commit && state.next.entries.iter().any(|entry| entry.is_outdated);
         let is_due = barrier.data_epoch || is_last_chance || state.next.is_awaited && barrier.prepared.is_none();
         let has_room = self.free_capacity.available_permits() > self.capacity / 2 && self.calls.load(Relaxed) == 0;
         let paused = if has_room && !is_last_chance { paused } else { &[] };
-        let Admitted { mut writes, writers, offsets, permits, .. } =
-            if is_due { state.next.take_except(paused) } else { Admitted::default() };
-        (state.taken_rows, state.taken_rates) = (BTreeMap::new(), self.inflow.rates());
-        for &(table, rows) in permits.iter().flat_map(|capacity| &capacity.rows.rows) {
-            *state.taken_rows.entry(table).or_default() += rows;
+        let mut entries = Vec::new();
+        if is_due {
+            let fits = match barrier.takes_all || is_last_chance {
+                true => vec![true; state.next.entries.len()],
+                false => self.credit_gate.still_fit(state.next.entries.iter().map(|entry| &entry.permit.rows)),
+            };
+            entries = state.next.take_except(paused, fits);
         }
-        state.oversize = permits.into_iter().map(|capacity| capacity.rows).find(|rows| rows.is_oversize);
-        (state.taken, state.running) = (barrier.epoch, writers);
+        (state.taken, state.taken_rows, state.taken_rates) = (barrier.epoch, BTreeMap::new(), self.inflow.rates());
+        let (mut writes, mut offsets) = (Vec::new(), BTreeMap::new());
+        for Entry { batch, permit, receipt, .. } in entries {
+            permit.rows.rows.iter().for_each(|&(table, rows)| *state.taken_rows.entry(table).or_default() += rows);
+            if permit.rows.is_oversize {
+                state.oversize = Some(permit.rows);
+            }
+            state.running.push((receipt, batch.writes.len()));
+            writes.extend(batch.writes);
+            offsets.extend(batch.offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset)));
+        }
+        self.emptied.notify_waiters();
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
@@ -354,6 +390,11 @@ fn check_not_overtaken(state: Option<&State>, commits: Option<u64>) -> Result<()
         return Err(SqlState::POSTPONED.error("a commit has overtaken the write"));
     }
     Ok(())
+}
+
+/// The producer whose rate a batch counts toward.
+pub(super) fn producer_of(batch: &Batch) -> &str {
+    batch.offsets.first().map_or("", |(_, producer, _)| producer)
 }
 
 /// The rows that a write brings, each with their table.

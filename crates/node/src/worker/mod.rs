@@ -298,7 +298,7 @@ impl Shared {
         for put in puts.iter().filter(|_| assignment.terms.suspects_damage) {
             self.snapshots.try_put(put).await?;
         }
-        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write)).await?;
+        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write), None).await?;
         let commits = match sender {
             Some(link) => Some(calls::confirm(link, &assignment).await?),
             None => None,

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::inbox::Origin;
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
 use crate::network::{Encoded, Link, Purpose, Token, unavailable};
@@ -286,7 +287,7 @@ fn taken_over(producer: &str) -> Error {
 
 /// Commits a producer's latest fencing token.
 async fn commit_token(assignment: &WorkerAssignment, key: &Key) -> Result<()> {
-    let capacity = assignment.inbox.capacity_for(&[]).await?;
+    let capacity = assignment.inbox.capacity_for(&[], None).await?;
     let pending = {
         // Locked, so that tokens are written in their order.
         let positions = assignment.producers.positions.lock();
@@ -413,7 +414,7 @@ impl AtHome {
         let undecided = assignment.producers.positions.lock()[&self.key].undecided.clone();
         let _undecided = undecided.lock().await;
         loop {
-            let capacity = assignment.inbox.capacity_for(&[Write::Put(put.clone())]).await?;
+            let capacity = assignment.inbox.capacity_for(&[Write::Put(put.clone())], Some(name)).await?;
             let last = self.own_offset(&mut assignment.producers.positions.lock())?.clone();
             let (mut next, mut puts) = (last.clone(), vec![put.clone()]);
             puts.extend(digests::advance(*table, name, &mut next, digest));
@@ -422,7 +423,8 @@ impl AtHome {
             // The last offset keeps it behind any earlier batches that still wait.
             let offsets = Vec::from_iter((last.last > 0).then(|| (*table, name.clone(), last)));
             let batch = Batch { writes: vec![Write::Transaction(transaction)], offsets };
-            let pending = assignment.inbox.admit_batch(capacity, batch, Binding::default());
+            let pending =
+                assignment.inbox.admit_batch(capacity, batch, Origin::Producer(self.key.clone()), Binding::default());
             assignment.inbox.hasten();
             match pending.receipt().await? {
                 (Err(error), _) if error.state == SqlState::POSTPONED => {}
@@ -441,7 +443,7 @@ impl AtHome {
     async fn admit(&self, put: Put, binding: Binding, digest: Option<Digest>) -> Result<Acknowledgement> {
         let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
         let mut writes = vec![Write::Put(put)];
-        let capacity = assignment.inbox.capacity_for(&writes).await?;
+        let capacity = assignment.inbox.capacity_for(&writes, Some(name)).await?;
 
         // The wait may have been long.
         let catalog = self.check(&binding)?;
@@ -449,7 +451,12 @@ impl AtHome {
         let offset = self.own_offset(&mut positions)?;
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
-        let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets }, binding);
+        let pending = assignment.inbox.admit_batch(
+            capacity,
+            Batch { writes, offsets },
+            Origin::Producer(self.key.clone()),
+            binding,
+        );
         drop(catalog);
         if positions.get_mut(&self.key).is_some_and(|position| position.has_sent.replace(true).is_none()) {
             assignment.leader.report(Progress::ProducerResumed);

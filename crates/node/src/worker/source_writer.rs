@@ -11,6 +11,7 @@ use seamline_core::source_writer::{Batch, SourceWriter};
 use seamline_core::write::{Replay, RowSizes, Write};
 use seamline_core::{Epoch, LargestWorkers, ObjectName, RelationId, Result};
 
+use super::inbox::{Origin, producer_of};
 use super::producers::confirm_home;
 use super::{Shared, Worker, WorkerAssignment, recovering};
 
@@ -91,8 +92,8 @@ impl SourceWriter for AssignedWriter {
             self.try_write(write).await?;
         }
         let assignment = self.assignment.clone();
-        let capacity = assignment.inbox.capacity_for(&batch.writes).await?;
-        let pending = assignment.inbox.admit_batch(capacity, batch, Default::default());
+        let capacity = assignment.inbox.capacity_for(&batch.writes, Some(producer_of(&batch))).await?;
+        let pending = assignment.inbox.admit_batch(capacity, batch, Origin::Connectors, Default::default());
         Ok(Box::pin(async move {
             let (_, epoch) = pending.receipt().await?;
             if assignment.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }

@@ -18,6 +18,7 @@ use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, SqlState, ipc};
 use seamline_model::{Op, PROCESSOR_TIME};
 use seamline_node::Worker;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::rig::{Rig, TABLE, batch, rows_at, rows_of};
@@ -25,6 +26,9 @@ use crate::rig::{Rig, TABLE, batch, rows_at, rows_of};
 const PROMISE: Duration = Duration::from_secs(5);
 const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
 const BATCH_ROWS: u32 = 100;
+const LOAD_BATCH_ROWS: u32 = 1000;
+/// A producer that has the same home as the stream's.
+const SAME_HOME: &str = "r";
 
 thread_local! {
     /// How many times as long as usual all work takes.
@@ -80,6 +84,19 @@ impl Loaded {
         this.watch(10, |_| false).await;
         this.peaks.clear();
         this
+    }
+
+    /// Has a further producer send so many `batches` to a table, so many `milliseconds` apart.
+    async fn load(&self, table: RelationId, batches: u32, milliseconds: u64) -> JoinHandle<()> {
+        let mut stream = self.workers[0].produce(table, SAME_HOME, Duration::ZERO).await.unwrap();
+        tokio::spawn(async move {
+            let began = Instant::now();
+            for offset in 1..=batches {
+                sleep_until(began + Duration::from_millis(milliseconds) * offset).await;
+                let put = put(table, (1 << 30) + offset * LOAD_BATCH_ROWS, LOAD_BATCH_ROWS);
+                drop(stream.send(offset.into(), StreamBatch { put, ..batch(offset.into()) }).await.unwrap());
+            }
+        })
     }
 
     async fn define(&self, kind: Kind) -> RelationId {
@@ -198,6 +215,66 @@ async fn under_a_load_that_never_fitted_the_oldest_views_are_fresh_and_the_young
         SURGE.set(1);
         cluster.assert_whole_within(60).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_finite_load_at_any_pace_holds_back_only_its_own_producer() {
+    // Each batch is 0.2 s of work.
+    for milliseconds in [0, 80, 100, 140] {
+        let mut cluster = Loaded::start(&[4; 10]).await;
+        let load = cluster.load(TABLE, 70, milliseconds).await;
+        while !load.is_finished() {
+            let views = cluster.watch(1, |_| false).await;
+            assert!(views.iter().all(is_whole), "at {milliseconds} ms, {}", describe(&views));
+        }
+        cluster.watch(5, |_| false).await;
+        cluster.assert_oldest_fresh(10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_are_shed_for_a_second_producer_once_its_overload_has_lasted() {
+    for (milliseconds, phase) in [(120, 0), (140, 300), (170, 600), (200, 900)] {
+        let mut cluster = Loaded::start(&[4; 10]).await;
+        sleep(Duration::from_millis(phase)).await;
+        let load = cluster.load(TABLE, 1000, milliseconds).await;
+        let views = cluster.watch(35, |_| false).await;
+        assert!(views[9].is_trailing, "at {milliseconds} ms");
+        cluster.assert_oldest_fresh(2);
+        load.abort();
+        cluster.assert_whole_within(60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_whose_rows_become_dearer_has_only_one_long_epoch() {
+    for milliseconds in (0..1000).step_by(200) {
+        STRETCH.set(2);
+        let mut cluster = Loaded::start(&[0]).await;
+        let flooded = cluster.define(Kind::Table { key: vec![0] }).await;
+        for _ in 0..10 {
+            cluster.create(flooded, 1).await;
+        }
+        cluster.watch(5, is_whole).await;
+        // This shows what a row costs.
+        cluster.workers[0].write(Write::Put(put(flooded, 0, 4 * LOAD_BATCH_ROWS))).await.unwrap();
+        let flood = cluster.load(flooded, 1000, 0).await;
+        sleep(Duration::from_millis(5000 + milliseconds)).await;
+        STRETCH.set(6);
+        cluster.watch(10, |_| false).await;
+        eprintln!("LAB {:.1?}", cluster.peaks.values().next());
+        cluster.assert_oldest_fresh(1);
+        flood.abort();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slowdown_near_capacity_stops_the_youngest_views_in_its_first_epoch() {
+    let mut cluster = Loaded::start(&[8, 8, 8, 8, 8, 7, 7, 7, 7, 7]).await;
+    sleep(Duration::from_secs(11)).await;
+    STRETCH.set(2);
+    cluster.watch(20, |_| false).await;
+    cluster.assert_oldest_fresh(4);
 }
 
 #[tokio::test(start_paused = true)]
