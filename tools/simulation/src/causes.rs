@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use seamline_core::Commit;
+
 use crate::audit::placement::has_even_shares;
 use crate::clock;
 use crate::cluster::Cluster;
@@ -43,6 +45,8 @@ pub struct Causes {
     /// How many recoveries have taken partitions from such a straggler, and how many have moved them either way.
     sheddings: u64,
     recoveries_for_weights: u64,
+    /// Each recovery that gives partitions back must have lessened this, before another is excused.
+    unevenness_at_last_regain: usize,
     /// When all workers had last been without the bucket for long enough to have said so.
     down_for_all_at: Duration,
     /// When the bucket last ailed for any node.
@@ -118,10 +122,12 @@ impl Causes {
             self.may_shed_until = clock::now() + AFTERMATH;
         }
         let sheds = self.sheddings < Mark::WeightLowered.count() && clock::now() < self.may_shed_until;
-        let regains = || self.sheddings > 0 && !commit.is_some_and(has_even_shares);
+        let unevenness = commit.filter(|it| !has_even_shares(it)).map(unevenness);
+        let regains = unevenness.is_some_and(|it| it < self.unevenness_at_last_regain);
 
         let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops - self.recoveries_for_weights;
-        if self.recoveries < recoveries && (sheds || regains()) {
+        if self.recoveries < recoveries && (sheds || regains) {
+            self.unevenness_at_last_regain = unevenness.filter(|_| !sheds).unwrap_or(usize::MAX);
             self.sheddings += u64::from(sheds);
             self.recoveries_for_weights += 1;
         } else if self.recoveries < recoveries && std::mem::take(&mut self.owes_drop_a_recovery) {
@@ -164,4 +170,9 @@ fn lasting(spells: &mut Spells, ailing: &[Name], respite: Duration) -> Vec<Name>
     ailing.iter().for_each(|name| spells.entry(name).or_insert(now..now).end = now);
     spells.retain(|name, spell| ailing.contains(name) || now < spell.end + respite);
     ailing.iter().copied().filter(|name| now >= spells[name].start + LASTING).collect()
+}
+
+/// The sum of the squares of the members' shares.
+fn unevenness(commit: &Commit) -> usize {
+    (0..commit.members.len()).map(|worker| commit.ownership.partitions_of(worker).count().pow(2)).sum()
 }

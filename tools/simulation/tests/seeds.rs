@@ -124,7 +124,7 @@ fn each_mistake_can_still_be_planted() {
     let files = std::fs::read_dir(here.join("mistakes")).unwrap().map(|file| file.unwrap().path());
     for mistake in files.filter(|file| file.extension().is_some_and(|extension| extension == "patch")) {
         let mut patch = Command::new("patch");
-        patch.args(["--dry-run", "--forward", "--batch", "-p1", "--input"]).arg(&mistake);
+        patch.args(["--dry-run", "--fuzz=0", "--forward", "--batch", "-p1", "--input"]).arg(&mistake);
         assert!(patch.current_dir(here.join("../..")).output().unwrap().status.success(), "{mistake:?} is stale");
     }
 }
