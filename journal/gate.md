@@ -19,7 +19,7 @@
 
 | option | why not |
 | --- | --- |
-| a third, without exception | Two of three workers that lose the store would stop commits for ever, where they used to resume. So 20 s of blockage overrules the cap, and 5 s do if one member alone is the cause. |
+| a third, without exception | Two of three workers that lose the store would stop commits for ever, where they used to resume. So 20 s of blockage overrules the cap, and 5 s do if one member alone is the cause, or [at most half](bugs/half-of-the-workers-stopped-commits.md). |
 | dead workers use up the third | With one of three dead for a week, a hung disk would never be left out. |
 | tell a slow store from a lost one by a probe of 20 s | The 91 workers' pings were queued for far longer, while their real requests got through. Whether commits go on is the better test. |
 | a fixed time for second homes to warm | Small clusters need none, and at 5 GB a worker it is minutes. |

@@ -4,14 +4,12 @@ import signal
 
 import pytest
 
-from harness import known_issue, patiently, shows_bug
+from harness import patiently
 from test_time import faked
 
-COUNTS = known_issue("workers that have been drained for good still count in the vote on clocks")
 
-
-@pytest.mark.parametrize("workers", [2, pytest.param(3, marks=COUNTS)])
-def test_two_workers_outvote_the_leaders_clock_after_a_third_was_drained(launch, tmp_path, workers):
+@pytest.mark.parametrize("workers", [1, 2, 3, 6])
+def test_a_jump_of_the_leaders_clock_changes_no_view_however_few_workers_are_left(launch, tmp_path, workers):
     cluster, offset = launch(workers=workers), tmp_path / "offset"
     offset.write_text("+0")
     cluster.stop(leader := cluster.leader(), signal.SIGKILL)
@@ -26,6 +24,4 @@ def test_two_workers_outvote_the_leaders_clock_after_a_third_was_drained(launch,
     patiently(cluster.pass_commits, 3)
     offset.write_text("+365d")
     patiently(cluster.pass_commits, 20)
-    count = cluster.value("SELECT count(*) FROM today")
-    with shows_bug():
-        assert count == 1
+    assert cluster.value("SELECT count(*) FROM today") == 1

@@ -1,13 +1,12 @@
 """More workers fail at once than may be left out on suspicion."""
 
-from harness import known_issue, patiently, seconds_until, shows_bug
+from harness import patiently, seconds_until
 from harness.bucket import Bucket
 from harness.relay import Relay
 
 UPSERT = "INSERT INTO t SELECT generate_series(1, 100)"
 
 
-@known_issue("over a third of the workers are left out only once they have blocked commits for 20 s", strict=False)
 def test_commits_go_on_when_two_of_four_workers_lose_the_store(stack, launch):
     bucket = stack.enter_context(Bucket())
     cluster = launch(workers=4, threads=1, **bucket.flags())
@@ -18,5 +17,4 @@ def test_commits_go_on_when_two_of_four_workers_lose_the_store(stack, launch):
     relay.drops = lambda *_: True
     took = seconds_until(lambda: cluster.sql(UPSERT), 120)
     assert took and patiently(cluster.value, "SELECT count(*) FROM t") == 100
-    with shows_bug():
-        assert took < 10
+    assert took < 10

@@ -7,7 +7,7 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from harness import known_issue, patiently, shows_bug, until
+from harness import patiently, until
 
 ROWS, APART = 400, timedelta(milliseconds=20)
 
@@ -87,6 +87,7 @@ def test_a_leaders_wrong_clock_changes_no_view(launch, offset, workers, coordina
     for _ in range(20):
         assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM today") == [(1000,)]
         time.sleep(0.1)
+    assert cluster.sql("INSERT INTO events VALUES (1001, now())", "SELECT count(*) FROM today") == [(1001,)]
 
 
 def test_one_machines_clock_does_not_outvote_the_leader_while_its_worker_restarts(launch):
@@ -100,9 +101,9 @@ def test_one_machines_clock_does_not_outvote_the_leader_while_its_worker_restart
     assert years_ahead(cluster) == 0
 
 
-@known_issue("a write's now() goes by the only worker's clock, however far behind that is")
-def test_a_lone_worker_whose_clock_is_behind_loses_no_row_to_a_retention(launch):
-    cluster = launch(workers=2, coordinators=2)
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_lone_worker_whose_clock_is_behind_loses_no_row_to_a_retention(launch, coordinators):
+    cluster = launch(workers=2, coordinators=coordinators)
     create_events(cluster)
     cluster.restart("worker-1", faked(FAKETIME="-365d"))
     cluster.stop(sound := cluster.node("worker-0"), signal.SIGTERM)
@@ -110,9 +111,7 @@ def test_a_lone_worker_whose_clock_is_behind_loses_no_row_to_a_retention(launch)
     cluster.revive(sound)
     patiently(cluster.pass_commits, 2)
     await_expiry(cluster)
-    count = patiently(cluster.value, "SELECT count(*) FROM events")
-    with shows_bug():
-        assert count == 1001
+    assert patiently(cluster.value, "SELECT count(*) FROM events") == 1001
 
 
 def test_a_clock_that_all_nodes_share_deletes_nothing_by_jumping_ahead(launch, tmp_path):

@@ -22,7 +22,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table said `running` for a minute after a partition's leader had fallen silent](kafka-leader-fell-silent.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
-- [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
+- [A Kafka tombstone that compaction removed before it was read left its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
@@ -98,6 +98,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join never ended, and kept pausing merges](join-without-end.md)
 - [A join of ten rows waited for another view's long backfill](small-join-waited-for-an-index.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
+- [A jump of the leader's clock changed views after a drain](leaders-jump-after-a-drain.md)
 - [A kept search missed spilled rows](search-missed-spilled-rows.md)
 - [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
@@ -109,6 +110,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A load entered `_temporary`, or took a folder's marker for a file](loads-took-the-wrong-files.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
+- [A lone worker's slow clock lost rows to a retention](lone-slow-clock-lost-rows.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
@@ -416,6 +418,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two clusters on one store deleted each other's objects](two-logs-on-one-store.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
+- [Two of four workers that lost the store stopped commits for 21 s](half-of-the-workers-stopped-commits.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)

@@ -7,8 +7,8 @@
 //! > At most a third of the workers are left out or have a small share. For slowness they go one at a time, and only to warm caches.
 //!
 //! A charge counts only those that are as grave, so a straggler never shields a worker that stops commits. There are two exceptions for
-//! failed probes. A whole zone may go, as placement provides for that. And workers that have *blocked* the cluster for long are no mere
-//! suspects: waiting can't be better than going on without them.
+//! failed probes. A whole zone may go, as placement provides for that. And workers that have *blocked* the cluster are no mere suspects:
+//! as many as a zone may have go once the views are late, and any number once waiting can't be better than going on without them.
 //!
 //! A worker that is dead, silent or [cut off](super::reachability) needs no verdict, as no generation can run with it. But its loss
 //! moves partitions too, so the next slow worker waits until the cluster has recovered from that.
@@ -86,11 +86,14 @@ impl Census {
         if verdict.charge < Charge::FailedProbe {
             return too_many.or_else(|| (!is_ready()).then(|| "the others aren't ready to take over".into()));
         }
+        let is_at_most_half = |count: usize| 2 * count <= self.0.len() + 1;
         let is_one_zone = zones.iter().all(|zone| zone.is_some() && *zone == zones[0])
-            && 2 * self.0.values().filter(|it| it.zone == *zones[0]).count() <= self.0.len() + 1;
-        let has_blocked_alone =
-            || self.is_only_failing_member(verdict.worker) && verdict.blocked_for >= PROMISED_STALENESS && is_ready();
-        too_many.filter(|_| !is_one_zone && verdict.blocked_for < MAX_BLOCKAGE && !has_blocked_alone())
+            && is_at_most_half(self.0.values().filter(|it| it.zone == *zones[0]).count());
+        let can_be_spared =
+            || is_at_most_half(zones.len()) || self.is_only_failing_member(verdict.worker) && is_ready();
+        let has_blocked =
+            || verdict.blocked_for >= MAX_BLOCKAGE || verdict.blocked_for >= PROMISED_STALENESS && can_be_spared();
+        too_many.filter(|_| !is_one_zone && !has_blocked())
     }
 
     /// Whether no other member is failing a probe.

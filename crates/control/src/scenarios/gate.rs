@@ -71,10 +71,23 @@ fn a_whole_zone_that_fails_its_probes_goes_at_once() {
 #[test]
 fn any_number_of_workers_go_once_they_have_stopped_commits_or_streams_for_twenty_seconds() {
     for probe in [OBJECT, Probe::Disk, Probe::Log] {
+        let mut story = of_six(0);
+        story.probe_takes = |name, probe, _| if name < "c" || probe == Probe::Wake { 10 } else { NEVER };
+        story.stall(if probe == Probe::Log { |_| false } else { UPLOADS });
+        assert_eq!(starts(story.suspicion(&SIX[2..], probe, 19_000)), "");
+        assert_eq!(story.suspicion(&SIX[2..], probe, 2_000).who_is_out(), "cdef");
+        story.resume().probe_takes = |_, _, _| 10;
+        assert_eq!(story.wait(30_000).commit.as_ref().unwrap().members.len(), 6);
+    }
+}
+
+#[test]
+fn half_of_the_workers_go_once_they_have_stopped_commits_or_streams_for_five_seconds() {
+    for probe in [OBJECT, Probe::Disk, Probe::Log] {
         let mut story = of_three();
         story.probe_takes = |name, probe, _| if name == "a" || probe == Probe::Wake { 10 } else { NEVER };
         story.stall(if probe == Probe::Log { |_| false } else { UPLOADS });
-        assert_eq!(starts(story.suspicion(&["b", "c"], probe, 19_000)), "");
+        assert_eq!(starts(story.suspicion(&["b", "c"], probe, 4_000)), "");
         assert_eq!(starts(story.suspicion(&["b", "c"], probe, 2_000)), "aaaaaa");
         story.resume().probe_takes = |_, _, _| 10;
         assert_eq!(story.wait(6_000).commit.as_ref().unwrap().members.len(), 3);
