@@ -42,4 +42,4 @@ a commit it tries anyway, as the workers may all have moved.
 **A stall is explained** whether or not anybody is to blame (`control/leader/stall`): the leader knows which reports are missing, and has each worker's doubts.
 
 **Left out.** A worker that passes its probes in 2 s stays a member, even if its processor or its link is ten times slower than the others': it slows commits and
-doesn't stop them, and it can't be told from one that is busy. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links, or whose reads of an object fail only after its first byte. The stall then names it, and the reason.
+doesn't stop them, and it can't be told from one that is busy. Nor is one left out that fails every generation for a reason of its own, outside these three services and its links. The stall then names it, and the reason.

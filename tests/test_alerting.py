@@ -6,9 +6,10 @@ import time
 import pyarrow as pa
 from playwright.sync_api import expect
 
-from harness import Upstream, patiently, until
-from harness.bucket import etcd
+from harness import Upstream, in_background, patiently, until
+from harness.bucket import Bucket, etcd
 from harness.loads import QUADRATIC, USUAL, hashed, stream_steadily
+from harness.relay import Relay
 from harness.staleness import PROMISE_S
 from test_watching import metrics, page
 
@@ -69,3 +70,18 @@ def test_a_followed_tables_lag_outlasts_a_change_of_leader(stack, launch):
     time.sleep(3)
     age_s, lag_s = time.monotonic() - crashed, patiently(cluster.value, lag)
     assert lag_s is None or lag_s > age_s - 2
+
+
+def test_the_alert_goes_on_firing_under_a_new_leader_that_cannot_commit(stack, launch):
+    bucket = stack.enter_context(Bucket())
+    gateway = stack.enter_context(Relay(bucket.port))
+    cluster = launch(workers=2, **bucket.flags())
+    for name in "worker-0", "worker-1":
+        cluster.restart(name, {"AWS_ENDPOINT": gateway.endpoint})
+    patiently(cluster.sql, "CREATE TABLE IF NOT EXISTS t (n int)")
+    gateway.drops = lambda _, data, is_request: is_request and data.startswith(b"PUT /bucket/cluster/objects")
+    in_background(cluster.sql, "INSERT INTO t VALUES (1)")
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")
+    cluster.stop(leader := cluster.node("coordinator-0"), signal.SIGKILL)
+    cluster.revive(leader)
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S, "it fires under the new leader")

@@ -427,3 +427,39 @@ def test_the_status_can_be_read_in_an_outage_of_the_store_that_begins_just_after
         cluster.sql("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t")
         bucket.drops = lambda *_: True
         assert len(cluster.sql("SELECT * FROM seamline.nodes", worker=1)) == 3
+
+
+def test_a_deposed_leader_leaves_its_successors_record_of_the_log(stack, launch):
+    log = stack.enter_context(Relay(stack.enter_context(Bucket()).etcd_port))
+    log.drops = lambda *_: time.sleep(0.02)
+    cluster = launch(workers=1, coordinators=2, meta=f"etcd://{log.address}/cluster")
+
+    def records():
+        return {it for it in cluster.files("store/proofs") if it.name.endswith("-log")}
+
+    earlier = records()
+    with cluster.paused(first := cluster.leader()):
+        time.sleep(11)  # Its first trim of the proofs falls due.
+        until(lambda: patiently(cluster.leader) != first, "the standby leads")
+    patiently(cluster.pass_commits, 3)
+    time.sleep(2)
+    assert records() - earlier
+
+
+def test_a_worker_that_wakes_to_an_old_log_reads_no_old_epoch(launch, tmp_path):
+    cluster = launch(workers=3, meta=tmp_path / "meta")
+    cluster.sql("CREATE TABLE t AS SELECT generate_series(1, 100) AS n")
+    reader, log, count = cluster.connect(2), tmp_path / "meta/log", "SELECT count(*) FROM t"
+    reader.execute(count)
+    with cluster.paused(cluster.workers[2]):
+        with cluster.paused(cluster.node("coordinator-0")):
+            time.sleep(0.1)
+            old = shutil.copytree(log, tmp_path / "old")
+        patiently(cluster.sql, "DELETE FROM t WHERE n = 1")
+        cluster.stop(cluster.node("coordinator-0"), signal.SIGKILL)
+        log.rename(tmp_path / "lost")
+        old.rename(log)
+        read = in_background(lambda: reader.execute(count).fetchone())
+        time.sleep(1.5)
+    with refused("57P03"):
+        print(read.result())

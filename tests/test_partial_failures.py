@@ -640,3 +640,15 @@ def test_a_backup_gets_past_a_worker_that_hangs(launch, tmp_path):
     with cluster.paused(cluster.workers[0]):
         backup = cluster.spawn_node([BINARY, "backup", "--dir", cluster.folder, "--to", tmp_path], "backup")
         assert backup.wait(60) == 0
+
+
+def test_a_worker_whose_reads_break_off_after_their_first_bytes_is_left_out(stack, launch):
+    cluster, relay = with_one_workers_reads_throttled(stack, launch)
+    is_throttled = relay.drops
+
+    def passes_single_bytes(connection, data, is_request):
+        return not re.search(rb"bytes=(\d+)-\1\r\n", data) and is_throttled(connection, data, is_request)
+
+    relay.drops = passes_single_bytes
+    assert seconds_until(lambda: cluster.sql(upsert(3000, "'new'")), 60) is not None, f"nothing commits: {cluster.states()}"
+    assert patiently(cluster.sql, "SELECT count(*) FROM t WHERE v = 'new'") == [(3000,)]

@@ -3,7 +3,7 @@
 import threading
 import time
 
-from harness import in_background
+from harness import in_background, until
 from harness.loads import USUAL
 
 
@@ -33,3 +33,25 @@ def test_a_view_on_views_is_readable_while_their_tables_are_truncated_in_turn(la
         stopped.set()
     for reload in reloads:
         reload.result()
+
+
+def test_no_view_waits_for_the_index_of_one_whose_upstream_trails(launch):
+    cluster = launch(workers=2, threads=1, barrier_interval="250ms")
+    pairs = "SELECT count(*) AS n FROM events a JOIN events b ON a.k = b.k AND a.id + b.id = -1"
+    cluster.sql(
+        "CREATE TABLE events (id int PRIMARY KEY, k int)",
+        f"CREATE MATERIALIZED VIEW pairs AS {pairs}",
+        "CREATE TABLE facts AS SELECT n % 100000 AS k, n AS x FROM generate_series(1, 1500000) n",
+        "CREATE TABLE keys AS SELECT n AS k, n AS y FROM generate_series(1, 100000) n",
+    )
+    join = "facts JOIN keys USING (k)"
+    query = f"SELECT sum(x * 1.0 * y) FROM {join} WHERE x + y NOT IN (SELECT n FROM pairs)"
+    cluster.create_view("builder", query, rate=0)
+    cluster.sql("INSERT INTO events SELECT n, 7 FROM generate_series(1, 400000) n")
+    until(lambda: cluster.view("pairs").trailing, "the upstream trails")
+    cluster.set_rate("DEFAULT", "builder")
+    cluster.sql(
+        "SET statement_timeout = '60s'",
+        f"CREATE OR REPLACE MATERIALIZED VIEW pairs AS SELECT count(nullif(x, y)) AS n FROM {join}",
+    )
+    assert cluster.value("SELECT n FROM pairs") == 14 * 99_999

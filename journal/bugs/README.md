@@ -75,6 +75,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
+- [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
@@ -244,6 +245,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
+- [A worker that woke to a restored log served an old epoch](worker-woke-to-an-old-log.md)
+- [A worker whose reads failed after their first byte stopped all commits](probe-read-only-one-byte.md)
 - [A worker with another key took a database's tables down, also after it had left](password-replaced-under-another-key.md)
 - [A worker with slow uploads stayed in while its epochs spilled](slow-spills-went-unmeasured.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
@@ -329,6 +332,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Merges and backfills took the epochs' cores](background-work-shared-the-epochs-cores.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [New views waited for an index whose builder waited for a trailing view](index-awaited-behind-a-trailing-view.md)
 - [No garbage was deleted from a bucket that answers `DeleteObjects` with 404](bulk-deletes-answered-with-404.md)
 - [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
 - [Of two workers, a broken one stayed in during the other's probation](no-witness-during-a-probation.md)
@@ -345,6 +349,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
+- [One spare whose read hung ended all mending of spares](hung-spare-ended-the-scrub.md)
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
@@ -385,6 +390,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
+- [The alert on staleness ended when the leader changed in a stall](alert-ended-with-its-leader.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)

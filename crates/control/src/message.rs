@@ -156,8 +156,8 @@ pub enum Probe {
     Disk,
     /// To wake from a few short sleeps, as a process does that gets any regular share of a processor.
     Wake,
-    /// To read one byte of this object, or be told that it is gone.
-    Read(ObjectName),
+    /// To read these bytes of an object, or be told that it is gone.
+    Read(ObjectName, (u64, u64)),
 }
 
 impl Probe {
@@ -168,7 +168,7 @@ impl Probe {
         [Self::Ping, Self::Object(Self::MIN_OBJECT_BYTES), Self::Log, Self::Disk, Self::Wake];
 
     pub(crate) fn is_read(self) -> bool {
-        matches!(self, Self::Read(_))
+        matches!(self, Self::Read(..))
     }
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that suspicions are shared.

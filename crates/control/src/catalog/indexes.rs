@@ -56,7 +56,10 @@ pub fn choose(catalog: &Catalog, view: &View, index_candidate: &IndexCandidate) 
 pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
     let is_coming = |index_candidate: &IndexCandidate| {
         let is_moving = |other: &View| match other.state {
-            ViewState::Backfilling { .. } => other.rate_limit.is_none(),
+            ViewState::Backfilling { .. } => {
+                let mut inputs = other.plan.upstream().into_iter().chain(other.shared());
+                other.rate_limit.is_none() && !inputs.any(|input| trailing.contains(&input))
+            }
             ref state => matches!(state, ViewState::Ready { .. }),
         };
         let mut theirs = catalog

@@ -679,6 +679,7 @@ impl Leader {
                 self.live().and_then(|live| live.throttled_by),
             ),
             nodes,
+            last_barrier_at: self.commit.as_ref().map(|commit| commit.barrier_at),
             commits: self.recent_commits.iter().cloned().collect(),
             sources_down: (self.live().iter().flat_map(|live| &live.sources_down))
                 .map(|((table, _), why)| (*table, why.clone()))

@@ -7,7 +7,7 @@ pub(super) const NEVER: u64 = 1_000_000;
 pub(super) const OBJECT: Probe = Probe::ONE_OF_EACH[1];
 
 fn read(sequence: u64) -> Probe {
-    Probe::Read(ObjectName::new(Generation(1), 0, sequence))
+    Probe::Read(ObjectName::new(Generation(1), 0, sequence), (0, 1))
 }
 
 pub(super) fn of_three() -> Story {
@@ -66,7 +66,7 @@ fn a_worker_that_alone_fails_at_real_work_is_left_out_until_it_passes_the_same()
 fn a_worker_that_alone_cannot_read_an_object_is_left_out_and_for_longer_each_time() {
     let mut story = of_three();
     for (object, backoff) in [(1, 15_000), (2, 30_000), (3, 60_000)] {
-        story.probe_takes = |name, probe, _| if name == "c" && matches!(probe, Probe::Read(_)) { NEVER } else { 10 };
+        story.probe_takes = |name, probe, _| if name == "c" && matches!(probe, Probe::Read(..)) { NEVER } else { 10 };
         assert_eq!(starts(story.hang().suspicion(&["c"], read(object), 6_000)), "aaabbb");
         assert_eq!(starts(story.resume().wait(120_000)), "");
         assert_eq!(story.row("c"), format!("unreachable: {:?} hangs", read(object)));
@@ -127,7 +127,7 @@ fn failed_reads_are_looked_into_one_object_at_a_time() {
     story.hang().probe_takes = |name, probe, _| match probe {
         _ if probe == read(0) => 10,
         _ if probe == read(1) => [10, NEVER][usize::from(name == "c")],
-        Probe::Read(_) => panic!("{probe:?} is out of turn"),
+        Probe::Read(..) => panic!("{probe:?} is out of turn"),
         _ => 10,
     };
     (0..8).for_each(|object| _ = story.suspicion(&["c"], read(object), 500));

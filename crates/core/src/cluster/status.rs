@@ -17,7 +17,9 @@ pub struct Status {
     pub views: Vec<ViewStatus>,
     /// All nodes that it knows.
     pub nodes: Vec<NodeStatus>,
-    /// The recent commits, oldest first.
+    /// When the last commit's barrier was sent, perhaps by an earlier leader.
+    pub last_barrier_at: Option<SystemTime>,
+    /// Its own recent commits, oldest first.
     pub commits: Vec<CommitStatus>,
     /// The tables whose sources are down, each with the reason that some worker gives.
     pub sources_down: BTreeMap<RelationId, String>,

@@ -112,17 +112,17 @@ impl Metrics {
         self.counters("seamline_cache_read_bytes", "Their size", by_source(stats.disk_bytes, stats.bucket_bytes));
     }
 
-    fn of_cluster(&mut self, Status { nodes, commits, views, .. }: &Status) {
+    fn of_cluster(&mut self, Status { at, last_barrier_at, nodes, commits, views, .. }: &Status) {
         let nodes = nodes.iter().map(|node| {
             let labels = vec![label("node", &node.name), label("role", &node.role), label("state", &node.state)];
             (labels, node.partitions as f64)
         });
         self.gauges("seamline_node_partitions", "Each node that the leader hears, and what it owns", nodes);
-        let Some(last) = commits.last() else { return };
+        let Some((barrier_at, now)) = last_barrier_at.zip(*at) else { return };
         let seconds = |from: SystemTime, to: SystemTime| to.duration_since(from).unwrap_or_default().as_secs_f64();
         let ages = views.iter().filter_map(|view| Some(view.staleness?.as_secs_f64()));
-        let (age, held_back) =
-            (ages.fold(seconds(last.barrier_at, SystemTime::now()), f64::max), last.held_back.as_secs_f64());
+        let age = ages.fold(seconds(barrier_at, now), f64::max);
+        let held_back = commits.last().map_or(0.0, |last| last.held_back.as_secs_f64());
         self.gauge(
             "seamline_staleness_seconds",
             "The age of the stalest view, plus the time that writers have been held back",
@@ -133,6 +133,7 @@ impl Metrics {
             "For how long backpressure has held back some table's writers",
             held_back,
         );
+        let Some(last) = commits.last() else { return };
         self.gauge(
             "seamline_commit_seconds",
             "From the last barrier to its commit",

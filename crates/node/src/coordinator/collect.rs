@@ -175,7 +175,7 @@ impl Coordinator {
     }
 
     /// Deletes old copies of the log's entries. The newest are never touched, so even a deposed leader may do this.
-    /// It also deletes the proofs of other terms, once, which at worst has a node make its own again.
+    /// It also deletes the proofs of earlier terms, once.
     pub(super) async fn trim_mirror(&self, timeline: Timeline) -> Infallible {
         let mut has_trimmed_proofs = false;
         loop {

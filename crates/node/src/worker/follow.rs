@@ -168,7 +168,8 @@ impl Shared {
                     line.sender.post(&ToLeader::Drain);
                     has_asked_to_drain = true;
                 }
-                _ = upkeep.tick() => {
+                due = upkeep.tick() => {
+                    *self.snapshots.awake_until.lock() = Some(due + 2 * UPKEEP_EVERY);
                     line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
                     self.report_symptoms(&line.sender);
                     self.calls.close_idle();

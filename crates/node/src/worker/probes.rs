@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_control::message::{Probe, Suspicion, ToLeader};
 use seamline_core::{Error, ObjectName};
-use seamline_store::Symptom;
+use seamline_store::{FailedRead, Symptom};
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
@@ -26,7 +26,10 @@ impl Shared {
             store.disk_symptom().map(|it| suspicion(Probe::Disk, it)),
             store.bucket().symptom().map(|it| suspicion(Probe::object(it.bytes), it)),
             self.environment.log.symptom().map(|it| suspicion(Probe::Log, it)),
-            store.bucket().failed_read().map(|(object, why)| Suspicion { probe: Probe::Read(object), why }),
+            store.bucket().failed_read().map(|FailedRead { object, range, why }| Suspicion {
+                probe: Probe::Read(object, (range.start, range.end)),
+                why,
+            }),
         ];
         leader.post(&ToLeader::Suspicions(suspicions.into_iter().flatten().collect()));
         leader.post(&ToLeader::Trouble(store.bucket().trouble()));
@@ -46,7 +49,7 @@ impl Shared {
                 let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
                 store.bucket().round_trip(object, bytes, timeout).await
             }
-            Probe::Read(object) => store.bucket().probe_read(object, timeout).await,
+            Probe::Read(object, (start, end)) => store.bucket().probe_read(object, start..end, timeout).await,
             Probe::Log => self.environment.log.probe(timeout).await,
             Probe::Disk => store.probe_disk(timeout).await,
             Probe::Wake => wake_often(began + timeout).await,

@@ -31,7 +31,7 @@ use seamline_dataflow::{Caller, Host, Lookups, choose_truncations, explain, find
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::TIMEOUT;
 use super::catalogs::KnownCatalogs;
@@ -52,6 +52,8 @@ pub(super) struct Snapshots {
     heard: watch::Sender<Epoch>,
     /// Whether it has a link to a leader that has announced a commit on it, so that `heard` is current.
     pub(super) hears_leader: AtomicBool,
+    /// Until when that holds. A process that wakes from a pause has yet to learn that its leader has given it up.
+    pub(super) awake_until: Mutex<Option<Instant>>,
     /// How many pins there are on each.
     pins: Mutex<BTreeMap<Wanted, usize>>,
     offsets: LatestOffsets,
@@ -89,8 +91,20 @@ impl Snapshots {
     pub(super) fn start(environment: &Environment, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
         let (log, catalogs) = (environment.log.clone(), Arc::new(KnownCatalogs::new(environment.clone())));
-        let (heard, hears_leader, pins, offsets, lookups) = Default::default();
-        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins, offsets, catalogs, lookups });
+        let (heard, hears_leader, awake_until, pins, offsets, lookups) = Default::default();
+        let this = Arc::new(Self {
+            log,
+            host,
+            caller,
+            askers,
+            heard,
+            hears_leader,
+            awake_until,
+            pins,
+            offsets,
+            catalogs,
+            lookups,
+        });
         tokio::spawn(this.clone().answer(asking));
         this
     }
@@ -171,7 +185,7 @@ impl Snapshots {
     /// The log's latest entry, unless the log has lost commits.
     async fn latest_entry(&self) -> Result<Option<Entry>> {
         let heard = self.heard();
-        if self.hears_leader.load(Ordering::Relaxed) {
+        if self.hears_leader.load(Ordering::Relaxed) && Some(Instant::now()) < *self.awake_until.lock() {
             let entry = self.log.latest().await?;
             if check_not_behind(entry.as_ref(), heard).is_ok() {
                 return Ok(entry);

@@ -12,12 +12,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, PutMode, RetryError};
 use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::hangs::{Received, is_hang};
 use super::hedge::{Attempt, Direction, unhedged};
@@ -34,6 +34,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GLITCH: Duration = Duration::from_secs(1);
 /// For this long after an object was last found unreadable, one more refusal is proof enough.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// A copy that takes longer to read is replaced by its twin.
+const SCRUB_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The files that have been found unreadable, and when they last were.
 #[derive(Debug, Default)]
@@ -128,6 +130,7 @@ impl Bucket {
                 Err(_) => self.check_label().await.map(|()| None),
             }
         };
+        let read = |folder| timeout(SCRUB_TIMEOUT, read(folder)).unwrap_or_else(|_| Err(unavailable("a read hangs")));
         let (folder, sound) = match futures::join!(read(OBJECTS), read(METADATA_REPLICAS)) {
             (Ok(Some(_)), Ok(Some(_))) => return Ok(true),
             (Ok(Some(sound)), _) => (METADATA_REPLICAS, sound),
@@ -247,7 +250,8 @@ impl Bucket {
                 Ok(all.into())
             }
         };
-        self.hedged(Direction::Download, bytes, get).await.inspect_err(|error| self.note_failed_read(path, error))
+        let outcome = self.hedged(Direction::Download, bytes, get).await;
+        outcome.inspect_err(|error| self.note_failed_read(path, range.unwrap_or(0..bytes), error))
     }
 
     async fn get_from(&self, folder: &str, extent: Extent) -> Result<Bytes> {

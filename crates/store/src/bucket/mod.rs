@@ -51,6 +51,7 @@ use self::file_reads::FileReads;
 use self::fingerprint::Endpoint;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
+pub use self::probe::FailedRead;
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
 use self::throttle::Throttles;
@@ -101,8 +102,8 @@ pub struct Bucket {
     /// Where it makes its probes. See [`PROBE_PATHS`].
     probe_path: Arc<Path>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
-    /// The last read of an object that was throttled or broken off: when, of which, and the error.
-    last_failed_read: Arc<Mutex<Option<(Instant, ObjectName, String)>>>,
+    /// The last read of an object that was throttled or broken off, and when.
+    last_failed_read: Arc<Mutex<Option<(Instant, FailedRead)>>>,
     watch: Arc<Watch>,
     /// The uploads that commits wait for.
     urgent_uploads: Arc<Watch>,

@@ -1,5 +1,6 @@
 //! Requests that only show whether this node can use the store. Each is given so much time, and is not hedged.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,35 +16,52 @@ use super::hedge::SMALL_BYTES;
 use super::{Bucket, OBJECTS, unavailable};
 use crate::watch::{OVERDUE, Symptom, any_attempt};
 
+/// The most of a failed read that is repeated as a probe.
+const MAX_READ_BYTES: u64 = 4 << 20;
+
+/// A read that has been throttled or broken off.
+#[derive(Clone, Debug)]
+pub struct FailedRead {
+    /// What it was of.
+    pub object: ObjectName,
+    /// The bytes that a probe should ask for, in order to fail in the same way.
+    pub range: Range<u64>,
+    /// What has happened, for operators.
+    pub why: String,
+}
+
 impl Bucket {
     /// How its real requests fare, if badly.
     pub fn symptom(&self) -> Option<Symptom> {
         self.watch.symptom("the store")
     }
 
-    /// The object of a read that has just been throttled or broken off, and the error.
-    pub fn failed_read(&self) -> Option<(ObjectName, String)> {
-        let (at, object, why) = self.last_failed_read.lock().clone()?;
-        (at.elapsed() < OVERDUE).then_some((object, why))
+    /// A read that has just failed.
+    pub fn failed_read(&self) -> Option<FailedRead> {
+        let (at, read) = self.last_failed_read.lock().clone()?;
+        (at.elapsed() < OVERDUE).then_some(read)
     }
 
     /// A missing object or a refusal isn't noted, as that ends in a verdict of [damage](super::damage).
-    pub(super) fn note_failed_read(&self, path: &Path, error: &object_store::Error) {
+    pub(super) fn note_failed_read(&self, path: &Path, range: Range<u64>, error: &object_store::Error) {
         let name = path.as_ref().strip_prefix(OBJECTS).and_then(|rest| rest.strip_prefix('/'));
         if let Some(object) = name.and_then(|name| name.parse().ok())
             && !matches!(error, object_store::Error::NotFound { .. })
             && !is_refusal(error)
         {
-            *self.last_failed_read.lock() = Some((Instant::now(), object, unavailable(error).message));
+            let range = range.start..range.end.clamp(range.start + 1, range.start + MAX_READ_BYTES);
+            let read = FailedRead { object, range, why: unavailable(error).message };
+            *self.last_failed_read.lock() = Some((Instant::now(), read));
         }
     }
 
-    /// Fails unless it gets the first byte of `object` within `timeout`, or is told that the object is gone.
-    pub async fn probe_read(&self, object: ObjectName, timeout: Duration) -> Result<()> {
+    /// Fails unless it gets this `range` of an `object` within `timeout`, or is told that the object is gone.
+    pub async fn probe_read(&self, object: ObjectName, range: Range<u64>, timeout: Duration) -> Result<()> {
         let path = Path::from_iter([OBJECTS, &object.to_string()]);
-        let get = |attempt| self.client_for(attempt).get_range(&path, 0..1).map_ok(drop).map(answered);
+        let get = |attempt| self.client_for(attempt).get_range(&path, range.clone()).map_ok(drop).map(answered);
         let silence = || unavailable(format!("it doesn't serve object {object}"));
-        any_attempt(timeout, false, get).await.map_err(|error| self.noted(error.map_or_else(silence, unavailable)))
+        let is_large = range.end - range.start > SMALL_BYTES;
+        any_attempt(timeout, is_large, get).await.map_err(|error| self.noted(error.map_or_else(silence, unavailable)))
     }
 
     /// Fails unless the store answers the cheapest of requests within `timeout`.

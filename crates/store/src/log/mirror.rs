@@ -193,10 +193,11 @@ impl Mirror {
         Ok(members_and_path(&String::from_utf8_lossy(&location)) == members_and_path(&self.log.location))
     }
 
-    /// Deletes the proofs of all terms but `timeline`.
+    /// Deletes the proofs of the terms before `timeline`, unless another has followed it.
     pub async fn trim_proofs(&self, timeline: Timeline) -> Result<()> {
         let mut names = self.bucket.list_files(PROOFS).await?;
-        names.retain(|name| !name.starts_with(&timeline.to_string()));
+        let is_latest = self.log.latest().await?.is_some_and(|entry| entry.timeline == timeline);
+        names.retain(|name| is_latest && !name.starts_with(&timeline.to_string()));
         self.delete_all(PROOFS, names).await
     }
 
