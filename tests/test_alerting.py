@@ -1,5 +1,6 @@
 """The documented alert and the console's headline show each kind of staleness that a client can see."""
 
+import os
 import signal
 import time
 
@@ -85,3 +86,15 @@ def test_the_alert_goes_on_firing_under_a_new_leader_that_cannot_commit(stack, l
     cluster.stop(leader := cluster.node("coordinator-0"), signal.SIGKILL)
     cluster.revive(leader)
     until(lambda: gauge(cluster, "staleness") > PROMISE_S, "it fires under the new leader")
+
+
+def test_a_followed_table_that_lags_sets_off_the_alert(stack, launch):
+    (upstream := stack.enter_context(Upstream())).sql("CREATE TABLE t (n int PRIMARY KEY)")
+    cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    until(lambda: cluster.value("SELECT lag_seconds < 2 FROM seamline.sources"), "its lag is known")
+    [[sender]] = upstream.sql("SELECT active_pid FROM pg_replication_slots WHERE active AND NOT temporary")
+    os.kill(sender, signal.SIGSTOP)
+    stack.callback(os.kill, sender, signal.SIGCONT)
+    upstream.sql("INSERT INTO t VALUES (1)")
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")

@@ -1,6 +1,7 @@
 """A backup that is confirmed can be restored, and a replica of the store is not taken for the original."""
 
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -146,3 +147,38 @@ def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(stack, laun
     time.sleep(7)
     may_go_on.set()
     assert int(re.search(r"Backed up epoch (\d+)", backup.result().stdout)[1]) <= before
+
+
+def test_a_store_that_has_left_its_backups_history_adds_none_to_them(launch, tmp_path):
+    cluster = launch(workers=1)
+    store, back_up = cluster.folder / "store", ("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.kill()
+    snapshot = shutil.copytree(store, tmp_path / "snapshot")
+    cluster.start()
+    patiently(cluster.sql, "UPDATE t SET n = 2")
+    seamline(*back_up, check=True)
+    cluster.kill()
+    cluster.wipe_node_folders()
+    for folder in snapshot.glob("*/"):
+        shutil.rmtree(store / folder.name)
+        shutil.copytree(folder, store / folder.name)
+    for _ in range(2):  # Its objects are then of a generation that the backup has no names of.
+        cluster.start()
+        patiently(cluster.sql, "DROP TABLE IF EXISTS t", "CREATE TABLE t AS SELECT 3 AS n")
+        cluster.kill()
+    cluster.start()
+    done = seamline(*back_up)
+    assert done.returncode and "another history" in done.stderr
+
+
+def test_a_worker_probes_its_idle_clients(launch):
+    """Otherwise a backup whose machine has vanished would keep its epoch."""
+    with launch(workers=1).connect() as connection:
+        port = f":{connection.info.port:04X}"
+
+        def timers():
+            sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+            return {it[5][:2] for it in sockets if it[1].endswith(port) and it[3] == "01"}
+
+        until(lambda: timers() == {"02"}, "its keepalive timer runs")

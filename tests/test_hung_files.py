@@ -3,7 +3,9 @@
 import os
 import time
 
-from harness import known_issue, shows_bug, until
+import pytest
+
+from harness import in_background, known_issue, shows_bug, until
 
 
 def hang(file):
@@ -20,6 +22,7 @@ def test_a_spare_that_hangs_is_made_again(launch):
     until(spare.is_file, "it is a file again")
 
 
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
 @known_issue("reads that hang under backfills keep the turns that all backfills share", strict=False)
 def test_many_files_that_hang_under_backfills_stop_no_other_view(launch):
     cluster = launch(workers=1, threads=2, barrier_interval="250ms")
@@ -42,5 +45,7 @@ def test_many_files_that_hang_under_backfills_stop_no_other_view(launch):
     for digit in range(6):
         cluster.create_view(f"stuck{digit}", f"SELECT count(*) FROM cold WHERE word LIKE '%{digit}%'")
         time.sleep(1)
-    with shows_bug("57014"):
-        cluster.sql("SET statement_timeout = '15s'", "CREATE MATERIALIZED VIEW small AS SELECT max(word) FROM sound")
+    creating = in_background(cluster.sql, "CREATE MATERIALIZED VIEW small AS SELECT max(word) FROM sound")
+    with shows_bug():
+        until(creating.done, "it is built")
+    creating.result()

@@ -58,6 +58,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
 - [A client that paused got a needless `53200`](paused-client-paid-for-capacity.md)
+- [A client whose machine had vanished kept its epoch](vanished-client-kept-its-epoch.md)
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
@@ -147,6 +148,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replacement waited for an unrelated one](replacements-took-turns.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
+- [A replica added its backup to the original's](replica-added-its-backups.md)
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
@@ -391,6 +393,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
 - [The alert on staleness ended when the leader changed in a stall](alert-ended-with-its-leader.md)
+- [The alert was silent while a followed table lagged](alert-ignored-a-sources-lag.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)

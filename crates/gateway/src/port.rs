@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use rustls::ServerConfig;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -24,6 +25,9 @@ const MAX_CONNECTIONS: usize = 5000;
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// Ends the session of a client whose machine has vanished, within two minutes, so that it lets go of its epoch.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10)).with_retries(6);
 
 /// A connection, encrypted or not. What is written may wait for a flush.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -45,7 +49,11 @@ pub struct Tls(Option<TlsAcceptor>);
 impl Port {
     /// A TCP port.
     pub fn new(listener: TcpListener, tls: Option<Arc<ServerConfig>>) -> Self {
-        let accept = |(socket, _): (TcpStream, SocketAddr)| socket.set_nodelay(true).map(|()| Box::new(socket) as _);
+        let accept = |(socket, _): (TcpStream, SocketAddr)| {
+            socket.set_nodelay(true)?;
+            SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+            Ok(Box::new(socket) as _)
+        };
         let connections =
             stream::poll_fn(move |context| listener.poll_accept(context).map(|it| Some(it.and_then(accept))));
         Self { connections: connections.boxed(), tls }

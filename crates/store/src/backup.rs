@@ -81,9 +81,8 @@ async fn prepare(origin: &str, commit: &Commit, to: &Bucket) -> Result<Extents> 
     let mut known = Extents::new();
     if let Some(latest) = latest_sound(to).await? {
         // Another backup of this cluster may have overtaken this one.
-        let has_led_to =
-            |it: &Commit, later: &Commit| it.lineage.position().is_some_and(|it| later.lineage.contains(it));
-        if latest.epoch >= commit.epoch && !has_led_to(commit, &latest) {
+        let (earlier, later) = if latest.epoch < commit.epoch { (&latest, commit) } else { (commit, &latest) };
+        if earlier.lineage.position().is_some_and(|it| !later.lineage.may_contain(it)) {
             return Err(of_another_history());
         }
         // If that backup is damaged, nothing is taken on its word.
@@ -163,8 +162,8 @@ async fn check_empty(bucket: &Bucket, otherwise: &str) -> Result<()> {
 
 fn of_another_history() -> Error {
     SqlState::INVALID_ARGUMENT.error(
-        "the destination has other data under the same names, as it does once the store has been put back to a snapshot; \
-         choose an empty one",
+        "the destination has backups of another history, as it does for a replica, or once the store has been put back to a \
+         snapshot; choose an empty one",
     )
 }
 

@@ -55,14 +55,15 @@ pub(super) async fn scrape(
     snapshot.as_ref().map_or(Ok(()), |snapshot| login.principal(snapshot.catalog()).map(drop)).map_err(refusal)?;
     let status = status.ok().and_then(Result::ok).filter(|_| snapshot.is_some());
     metrics.of_leader(status.is_some());
+    let mut source_lag = 0.0;
     if let Some(snapshot) = snapshot {
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
         metrics.of_costs(snapshot.catalog(), &costs);
-        status.iter().for_each(|status| metrics.of_sources(snapshot.catalog(), status));
+        source_lag = status.as_ref().map_or(0.0, |status| metrics.of_sources(snapshot.catalog(), status));
         metrics.of_source_errors(&*snapshot).await;
     }
     if let Some(status) = status {
-        metrics.of_cluster(&status);
+        metrics.of_cluster(&status, source_lag);
         metrics.of_views(&status);
     }
     Ok(metrics)
@@ -112,7 +113,7 @@ impl Metrics {
         self.counters("seamline_cache_read_bytes", "Their size", by_source(stats.disk_bytes, stats.bucket_bytes));
     }
 
-    fn of_cluster(&mut self, Status { at, last_barrier_at, nodes, commits, views, .. }: &Status) {
+    fn of_cluster(&mut self, Status { at, last_barrier_at, nodes, commits, views, .. }: &Status, source_lag: f64) {
         let nodes = nodes.iter().map(|node| {
             let labels = vec![label("node", &node.name), label("role", &node.role), label("state", &node.state)];
             (labels, node.partitions as f64)
@@ -125,8 +126,8 @@ impl Metrics {
         let held_back = commits.last().map_or(0.0, |last| last.held_back.as_secs_f64());
         self.gauge(
             "seamline_staleness_seconds",
-            "The age of the stalest view, plus the time that writers have been held back",
-            age + held_back,
+            "The age of the stalest view, plus the time that writers have been held back; or a running source's lag",
+            source_lag.max(age + held_back),
         );
         self.gauge(
             "seamline_held_back_seconds",
@@ -145,19 +146,17 @@ impl Metrics {
         self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
     }
 
-    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, lags, .. }: &Status) {
+    /// Returns the longest lag of a readable table whose source is running, in seconds.
+    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, lags, .. }: &Status) -> f64 {
         let sources = catalog.iter().filter(|(_, table)| table.source.is_some());
-        let down = sources.filter(|(id, table)| sources_down.contains_key(id) || table.failure().is_some());
-        self.gauge(
-            "seamline_sources_down",
-            "Tables whose source can't be reached, or has stopped",
-            down.count() as f64,
-        );
+        let (down, running): (Vec<_>, Vec<_>) =
+            sources.partition(|(id, table)| sources_down.contains_key(id) || table.failure().is_some());
+        self.gauge("seamline_sources_down", "Tables whose source can't be reached, or has stopped", down.len() as f64);
         let down = catalog.iter().filter(|(id, it)| it.sink.is_some() && sources_down.contains_key(id));
         self.gauge("seamline_sinks_down", "Sinks that can't send", down.count() as f64);
 
-        let lags = lags.iter().filter_map(|(&id, lag)| Some((catalog.get(id)?, lag)));
-        let (sinks, tables): (Vec<_>, Vec<_>) = lags.partition(|(relation, _)| relation.sink.is_some());
+        let known = lags.iter().filter_map(|(&id, lag)| Some((catalog.get(id)?, lag)));
+        let (sinks, tables): (Vec<_>, Vec<_>) = known.partition(|(relation, _)| relation.sink.is_some());
         let ages = sinks.iter().filter_map(|(sink, lag)| Some((vec![label("sink", &sink.name)], lag_seconds(lag)?)));
         self.gauges("seamline_sink_lag_seconds", "How far a sink is behind its relation", ages);
         let tables = tables.iter().map(|(table, lag)| (vec![label("table", &table.name)], lag));
@@ -165,6 +164,8 @@ impl Metrics {
         self.gauges("seamline_source_lag_seconds", "How far a table is behind its source", ages);
         let messages = tables.filter_map(|(labels, lag)| Some((labels, lag.messages? as f64)));
         self.gauges("seamline_source_lag_messages", "The offsets of a table's topic that it lacks", messages);
+        let readable = running.into_iter().filter(|(_, table)| table.is_ready());
+        readable.filter_map(|(id, _)| lag_seconds(lags.get(&id)?)).fold(0.0, f64::max)
     }
 
     async fn of_source_errors(&mut self, snapshot: &dyn Snapshot) {

@@ -56,6 +56,9 @@ function draw() {
     ...(age + heldBack > PROMISED_S ? [`Writers have been held back for ${duration(heldBack)}`] : []),
     ...nodes.filter((node) => node.error).map((node) => `${node.name}: ${node.error}`),
     ...connectors.filter((it) => it.error).map((it) => `${it.name}: ${it.error}`),
+    ...connectors
+      .filter((it) => it.kind.startsWith("from") && it.state === "running" && +it.lag_seconds > PROMISED_S)
+      .map((it) => `${it.name} is ${duration(+it.lag_seconds)} behind its source`),
     ...sources.filter((it) => +it.rejected).map((it) => `${it.table_name}: ${it.rejected} rejected, such as: ${it.rejected_example}`),
   ];
   announce(troubles.length ? "warn" : "good", troubles[0] ?? "Healthy");
