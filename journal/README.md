@@ -35,6 +35,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
 | [disturbances](disturbances.md) | disturbances and overload, traced |
+| [standing-loads](standing-loads.md) | which loads shed views, and where the time goes near capacity |
 | [progress](progress.md) | views that wait: lanes, a reservation, and one clock |
 | [executor](executor.md) | one executor for each worker, in place of thread priorities |
 | [trials](trials.md) | admitting and shedding views by running them |

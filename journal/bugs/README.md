@@ -61,6 +61,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A client whose machine had vanished kept its epoch](vanished-client-kept-its-epoch.md)
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
+- [A cluster whose commits were always slow refused no new view](slow-commits-passed-for-outages.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
 - [A commit's record that outgrew etcd stopped all commits](record-outgrew-etcd.md)
 - [A connected subscriber got `72000` after its view had trailed for long](subscriber-outlived-by-trailing.md)
@@ -85,6 +86,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
+- [A finite load that was paced made its table's views trail](paced-load-shed-views.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
 - [A flood made all views late when its machine slowed down](flood-on-a-machine-that-slowed-down.md)
 - [A flood of idle sessions ended older ones](flood-of-sessions.md)
@@ -157,6 +159,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
 - [A scrub tried to store a copy that it had read garbled](scrub-sent-a-garbled-copy.md)
+- [A second producer's overload passed for a flood](second-producer-passed-for-a-flood.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
@@ -181,6 +184,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
+- [A slowdown near capacity made the oldest views late](slowdown-near-capacity-hit-the-oldest.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A small worker failed a ready view for good](small-worker-failed-a-view-for-good.md)
 - [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
@@ -260,6 +264,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
+- [After views were shed, epochs grew to 2.5 s](shedding-inflated-quotas.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
@@ -316,6 +321,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
+- [In a flood, a pause or a `DROP` waited for two data epochs](drop-waited-for-two-epochs.md)
 - [In an overload, views returned out of rank, and a new one waited for minutes](overload-kept-no-order.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
@@ -370,6 +376,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
 - [Rows of an unlogged partition never arrived if it then passed through a tablespace that was dropped](move-out-of-a-dropped-tablespace.md)
 - [Rows still came after a `REVOKE`](rows-after-revoke.md)
+- [Rows that turned costly in a flood made two long epochs in a row](quotas-lagged-by-two-epochs.md)
 - [Rows that were loaded into an unlogged partition never arrived](unlogged-partition.md)
 - [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
 - [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)

@@ -175,12 +175,13 @@ impl Load {
         }
     }
 
-    /// Notes a commit that has come a `gap` after the last. That was an outage if it is over `max_gap`, and over twice the usual one.
+    /// Notes a commit that has come a `gap` after the last. The gap before was an outage if it was over `max_gap`, and twice this one.
     pub(crate) fn note_commit(&mut self, gap: Duration, max_gap: Duration) {
-        if gap > max_gap.max(2 * self.usual_gap()) {
-            (self.clears_for, self.spare_for) = (self.clears_for + gap * CLEARING_PER_OUTAGE, Duration::ZERO);
+        let before = self.gaps[1];
+        if before > max_gap.max(2 * gap) {
+            (self.clears_for, self.spare_for) = (self.clears_for + before * CLEARING_PER_OUTAGE, Duration::ZERO);
         }
-        self.gaps = [self.gaps[1], gap];
+        self.gaps = [before, gap];
     }
 
     /// The time that commits are apart of late. A cluster that is always so slow has no outage, but lacks room.

@@ -262,8 +262,8 @@ async fn a_flood_whose_rows_become_dearer_has_only_one_long_epoch() {
         sleep(Duration::from_millis(5000 + milliseconds)).await;
         STRETCH.set(6);
         cluster.watch(10, |_| false).await;
-        eprintln!("LAB {:.1?}", cluster.peaks.values().next());
-        cluster.assert_oldest_fresh(1);
+        // An epoch of 3 s, and a usual one.
+        assert!(cluster.peaks.values().next() <= Some(&Duration::from_millis(4200)), "{:.1?}", cluster.peaks);
         flood.abort();
     }
 }
