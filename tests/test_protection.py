@@ -95,8 +95,8 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
     "rounds, read",
     [
         (4, "series"),
-        pytest.param(20, "series", marks=known_issue("costly expressions take a core more", strict=False)),
-        pytest.param(20, "cross join", marks=known_issue("a read's batch of a cross join takes a core more", strict=False)),
+        pytest.param(20, "series", marks=known_issue("a flood's sorting takes a core more", strict=False)),
+        pytest.param(20, "cross join", marks=known_issue("a flood's sorting takes a core more", strict=False)),
     ],
 )
 def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch, rounds, read):
@@ -111,13 +111,28 @@ def test_a_worker_computes_on_no_more_cores_than_it_has_threads(launch, rounds, 
     series = f"SELECT id FROM generate_series(1, 90000000) AS ids (id) WHERE {hashed(rounds, 'id::text')} < '0001'"
     in_background(cluster.sql, {"series": series, "cross join": query}[read])
 
-    time.sleep(2)
-    began, before_s = time.monotonic(), processor_s(cluster.workers[0].pid)
-    time.sleep(8)
-    cores = (processor_s(cluster.workers[0].pid) - before_s) / (time.monotonic() - began)
+    cores = cores_in_use(cluster)
     assert cores > 0.3
     with shows_bug():
         assert cores < 1.25
+
+
+@pytest.mark.timed
+def test_one_long_batch_of_a_cross_join_takes_no_core_beyond_the_threads(launch):
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    load_hot_key(cluster, 10_000)
+    query = f"SELECT count(*) FROM hot a, hot b WHERE {hashed(20, '(a.id + b.id)::text')} < '1'"
+    cluster.create_view("v", query)
+    in_background(cluster.sql, query)
+    assert 0.3 < cores_in_use(cluster) < 1.25
+
+
+def cores_in_use(cluster):
+    """By the first worker, over eight seconds that begin in two."""
+    time.sleep(2)
+    began, before_s = time.monotonic(), processor_s(cluster.workers[0].pid)
+    time.sleep(8)
+    return (processor_s(cluster.workers[0].pid) - before_s) / (time.monotonic() - began)
 
 
 def processor_s(pid, thread_name=None):

@@ -45,12 +45,13 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
     let executor = process::start_executor(threads)?;
-    let long_reads = executor.pool(Class::LongReads);
+    let (long_reads, watcher) = (executor.pool(Class::LongReads), executor.clone());
     seamline_sql::move_long_reads(
         move |task| {
             let running = long_reads.run(async { Ok(task.await) });
             Box::pin(async { running.await.expect("it has no error of its own") })
         },
+        move |poll| watcher.watch(Class::LongReads, poll),
         process::processor_time,
     );
     let sources = Pool::Sources.start(threads)?;

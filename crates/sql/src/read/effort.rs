@@ -2,7 +2,8 @@
 //!
 //! Nothing says beforehand what a query will cost, and at a low priority a short one would wait behind every backfill.
 //! So each starts where it is called, and its [`Effort`] counts the processor time of all its tasks. Once that is more
-//! than any short read takes, they move to threads that get only the time that is left over.
+//! than any short read takes, they move to threads that get only the time that is left over. A poll that goes on for long can't
+//! move, and is held to that time where it is.
 //!
 //! There each may wait long for a core. If a read's tasks were stopped by their parents alone, the last would go on taking
 //! memory for seconds after the first had gone. So all are stopped at once, and none runs while their account may not grow.
@@ -28,15 +29,23 @@ static LONG_READS: OnceLock<LongReads> = OnceLock::new();
 
 tokio::task_local!(static CURRENT: Effort);
 
+/// Calls a poll.
+type Watch = dyn Fn(&mut dyn FnMut()) + Send + Sync;
+
 struct LongReads {
     elsewhere: Box<dyn Fn(Task) -> Task + Send + Sync>,
+    watch: Box<Watch>,
     processor_time: fn() -> Duration,
 }
 
 /// Has all long reads in this process go on `elsewhere`, which runs a task on other threads until its future is dropped.
-/// `processor_time` is that of the calling thread.
-pub fn move_long_reads(elsewhere: impl Fn(Task) -> Task + Send + Sync + 'static, processor_time: fn() -> Duration) {
-    if LONG_READS.set(LongReads { elsewhere: Box::new(elsewhere), processor_time }).is_ok() {
+/// Until then, `watch` is to call each of their polls. `processor_time` is that of the calling thread.
+pub fn move_long_reads(
+    elsewhere: impl Fn(Task) -> Task + Send + Sync + 'static,
+    watch: impl Fn(&mut dyn FnMut()) + Send + Sync + 'static,
+    processor_time: fn() -> Duration,
+) {
+    if LONG_READS.set(LongReads { elsewhere: Box::new(elsewhere), watch: Box::new(watch), processor_time }).is_ok() {
         set_join_set_tracer(&Inheritance).expect("the only tracer");
     }
 }
@@ -73,12 +82,13 @@ impl Effort {
                 outcome = work => outcome,
             }
         }));
-        let Some(LongReads { elsewhere, processor_time }) = LONG_READS.get() else { return work.await };
+        let Some(LongReads { elsewhere, watch, processor_time }) = LONG_READS.get() else { return work.await };
         let while_short = poll_fn(|context| {
             if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {
                 return Poll::Ready(None);
             }
-            let (began, polled) = (processor_time(), work.poll_unpin(context));
+            let (began, mut polled) = (processor_time(), Poll::Pending);
+            watch(&mut || polled = work.poll_unpin(context));
             self.nanoseconds.fetch_add((processor_time() - began).as_nanos() as u64, Relaxed);
             polled.map(Some)
         });

@@ -9,6 +9,7 @@
 //!
 //! Timers, sockets and files are left to tokio runtimes, which do no computing.
 
+mod guest;
 mod pool;
 mod queue;
 
@@ -261,9 +262,15 @@ impl Executor {
     /// If the calling thread's turn is over, waits for its next.
     fn give_way(&self) {
         let Some(turn) = self.overdue(MAX_TURN) else { return };
-        let ((resume, resumed), mut state) = (mpsc::sync_channel(1), self.0.state.lock());
+        let mut state = self.0.state.lock();
         let virtual_time = state.queue.end(turn, self.now());
-        state.queue.push(turn.class, virtual_time, true, Work::Resume(resume));
+        self.await_turn(state, turn.class, virtual_time);
+    }
+
+    /// Parks the calling thread, which has no turn, until it has one.
+    fn await_turn(&self, mut state: MutexGuard<State>, class: Class, virtual_time: Duration) {
+        let (resume, resumed) = mpsc::sync_channel(1);
+        state.queue.push(class, virtual_time, true, Work::Resume(resume));
         self.dispatch(state);
         TURN.set(resumed.recv().ok());
     }
@@ -280,7 +287,7 @@ mod tests {
 
     use super::*;
 
-    fn executor(cores: usize) -> Executor {
+    pub(super) fn executor(cores: usize) -> Executor {
         let runtime = Handle::current();
         let threads = Threads { stack_bytes: 1 << 20, runtime: Box::new(move |_| runtime.clone()), on_idle: || () };
         Executor::start(cores, threads).unwrap()
