@@ -20,7 +20,7 @@ import pytest
 from harness import in_background, outcome, patiently, refused, until
 from harness.bucket import Bucket
 from harness.cluster import seamline
-from harness.loads import STAGING
+from harness.loads import LOGGED_EPOCHS, STAGING, of_epochs
 
 TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(id) FROM t"
 
@@ -433,3 +433,16 @@ def test_a_value_of_parquet_goes_into_text_as_by_a_cast(cluster, folder, values,
     cluster.sql("CREATE TABLE t (v text)")
     cluster.sql(f"COPY t FROM '{write(folder / 'a.parquet', {'v': values})}'")
     assert cluster.sql("SELECT * FROM t") == [(text,)]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_millions_of_rows_that_fit_in_memory_take_several_epochs_and_one_commit(launch, key):
+    cluster, rows = launch(environment=LOGGED_EPOCHS, workers=1, memory="2GiB"), 3_000_000
+    cluster.sql(f"CREATE TABLE t (id serial {key}, n int)", "INSERT INTO t VALUES (0, 0)", TOTALS)
+    inserting, seen = in_background(cluster.sql, f"INSERT INTO t (n) SELECT generate_series(1, {rows})"), {(1, 0)}
+    while not inserting.done():
+        seen.update(cluster.sql("SELECT * FROM totals"))
+    inserting.result()
+    assert seen | {*cluster.sql("SELECT * FROM totals")} == {(1, 0), (rows + 1, rows * (rows + 1) // 2)}
+    assert cluster.value("INSERT INTO t (n) VALUES (0) RETURNING id") > rows
+    assert max(of_epochs(cluster, "changes")) <= 2**21

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
 import threading
 import time
@@ -19,6 +20,13 @@ QUADRATIC = "regexp_count(repeat('a', n), 'a*b|a')"
 
 #: The names of the staging tables, which only this view shows.
 STAGING = r"SELECT name FROM seamline.storage WHERE kind = 'table' AND name LIKE '%\_\_%'"
+#: The environment of a cluster for `of_epochs`.
+LOGGED_EPOCHS = {"SEAMLINE_LOG": "warn,seamline=info,seamline_dataflow::runtime=debug"}
+
+
+def of_epochs(cluster, figure):
+    """One figure of each epoch that a worker has run."""
+    return [int(re.search(rf" {figure}=(\d+)", line)[1]) for line in cluster.logged("ran an epoch")]
 
 
 def hashed(times, text):

@@ -25,6 +25,8 @@ use super::{Interrupt, Session};
 const WRITE_BYTES: usize = 4 << 20;
 /// How many such writes wait for a commit at once.
 const WRITES_AT_ONCE: usize = 4;
+/// The most rows that a statement puts into one epoch, if it may be a load. They take that up to a second, however narrow they are.
+pub const MAX_PART_ROWS: usize = 1 << 21;
 
 /// A staging table. Dropping this drops it, unless it has been moved into its target.
 pub struct Staging {
@@ -93,7 +95,7 @@ impl Session {
     /// Stages rows after all earlier ones, and gives them their serial numbers.
     pub async fn add_to_load(&mut self, load: &mut Load, put: Put) -> Result<()> {
         let (rows, parts) = (put.rows.num_rows(), batches::charge(&put.rows, 0) / part_bytes());
-        let step = rows.div_ceil(parts.max(1)).max(1);
+        let step = rows.div_ceil(parts.max(1)).clamp(1, MAX_PART_ROWS);
         for start in (0..rows).step_by(step) {
             let len = step.min(rows - start);
             let generated = put.generated.get(start..start + len).unwrap_or_default().to_vec();

@@ -529,7 +529,10 @@ impl Session {
     /// Applies or holds a statement's write, and returns how many rows it wrote.
     pub async fn write(&mut self, write: Write, claim: Claim, interrupt: &Interrupt) -> Result<u64> {
         if !self.holds_changes() {
-            return self.apply_write(write, interrupt).await;
+            return match write {
+                Write::Put(put) if put.rows.num_rows() > load::MAX_PART_ROWS => self.load_put(put, interrupt).await,
+                write => self.apply_write(write, interrupt).await,
+            };
         }
         self.transaction().held.claim = claim;
         self.hold_in_parts(write, interrupt).await

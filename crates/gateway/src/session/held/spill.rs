@@ -79,8 +79,7 @@ impl Session {
         if let Write::Put(put) = &write
             && self.must_stage(put)
         {
-            let load = interrupt.guard(Box::pin(self.stage_put(put.clone()))).await?;
-            return Box::pin(self.finish_load(load, interrupt)).await;
+            return self.load_put(put.clone(), interrupt).await;
         }
         let (mut parts, mut count, statements) = (vec![write], 0, self.transaction().held.statements);
         while let Some(part) = parts.pop() {
@@ -112,6 +111,12 @@ impl Session {
         target.binding = put.binding.clone();
         let mut load = self.begin_load(&target).await?;
         self.add_to_load(&mut load, put).await.map(|()| load)
+    }
+
+    /// Applies or holds an insertion as a bulk load, and returns its number of rows.
+    pub(in crate::session) async fn load_put(&mut self, put: Put, interrupt: &Interrupt) -> Result<u64> {
+        let load = interrupt.guard(Box::pin(self.stage_put(put))).await?;
+        Box::pin(self.finish_load(load, interrupt)).await
     }
 
     /// The halves of a write that has failed with `error`, if they might not.
