@@ -381,7 +381,6 @@ def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
         assert worst_s <= PROMISE_S
 
 
-@known_issue("a second bulk change waits for its table's views to catch up, and so do the other tables of its slot", strict=False)
 def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(launch):
     """Each takes under a second to apply to its table, and ten to its view."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
@@ -399,8 +398,7 @@ def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(
             until(lambda: cluster.value("SELECT count(*) FROM other") == count, "the other table has its row")
             delays_s.append(time.monotonic() - began)
         assert cluster.value("SELECT count(*) FROM t") == 405_000
-    with shows_bug():
-        assert max(delays_s) < PROMISE_S
+    assert max(delays_s) < PROMISE_S
 
 
 def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):

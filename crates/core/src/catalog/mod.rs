@@ -325,6 +325,12 @@ impl Catalog {
         &self.slots
     }
 
+    /// Whether other tables' changes come through the slot of this one, and so wait whenever its own do.
+    pub fn shares_its_slot(&self, table: RelationId) -> bool {
+        let slot = self.get(table).and_then(|table| table.source.as_ref()?.slot.as_ref());
+        slot.is_some_and(|slot| self.followers(slot).any(|(other, _)| other != table))
+    }
+
     /// The tables that follow a slot, and have not stopped.
     pub fn followers(&self, slot: &str) -> impl Iterator<Item = (RelationId, &Arc<Relation>)> {
         let follows = move |source: &Source| source.slot.as_deref() == Some(slot);

@@ -22,6 +22,8 @@ pub(super) struct Pacing {
     pub usual_flows_time: Duration,
     /// For each ready view, the tables that it reads, however indirectly.
     sources: BTreeMap<RelationId, Vec<RelationId>>,
+    /// The tables that are never backpressured, as that would hold back the others of their slot. Their readers trail alone.
+    in_shared_slots: BTreeSet<RelationId>,
 }
 
 /// What an epoch took in, and what that took.
@@ -47,7 +49,7 @@ impl Timed<'_> {
 impl Pacing {
     pub fn new(host: &Host, workers: usize) -> Self {
         let quotas = Quotas::new(host.table_costs.clone(), workers, host.threads);
-        Self { quotas, usual_flows_time: Duration::ZERO, sources: BTreeMap::new() }
+        Self { quotas, usual_flows_time: Duration::ZERO, sources: BTreeMap::new(), in_shared_slots: BTreeSet::new() }
     }
 
     /// Must be called whenever the catalog has changed.
@@ -62,6 +64,7 @@ impl Pacing {
             sources.iter().for_each(|table| *readers.entry(*table).or_default() += 1);
             self.sources.insert(view, sources);
         }
+        self.in_shared_slots = readers.keys().copied().filter(|&table| catalog.shares_its_slot(table)).collect();
         self.quotas.set_readers(readers);
     }
 
@@ -95,7 +98,7 @@ impl Pacing {
         // Room that was kept for any other trailing view would only make epochs small, and leave it no time to catch up.
         for (id, _) in views.iter().filter(|(_, view)| view.overrun() == Some(Overrun::BulkChange)) {
             sources(id).filter(|_| !epoch.stopped.contains_key(id)).for_each(|it| *absent.entry(it).or_insert(0) += 1);
-            awaited.extend(sources(id));
+            awaited.extend(sources(id).filter(|table| !self.in_shared_slots.contains(table)));
         }
 
         for (table, &sample) in &samples {
