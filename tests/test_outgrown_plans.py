@@ -5,12 +5,11 @@ import time
 
 import pytest
 
-from harness import known_issue, shows_bug
-
-pytestmark = pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="set LONG_DRILLS")
+from harness import known_issue, shows_bug, until
 
 
-@pytest.mark.parametrize("broadcasts", ["never", pytest.param("auto", marks=known_issue("the broadcast stays", False))])
+@pytest.mark.parametrize("broadcasts", ["never", "auto"])
+@pytest.mark.timed
 def test_a_range_join_stays_fresh_when_history_is_loaded_into_its_small_side(launch, broadcasts):
     cluster = launch(workers=1, threads=1, memory="256MiB")
     rates = "INSERT INTO rates SELECT c, p * 10, p * 10 + 9, p FROM generate_series(0, 4) c, generate_series({}, {}) p"
@@ -25,10 +24,10 @@ def test_a_range_join_stays_fresh_when_history_is_loaded_into_its_small_side(lau
         "SELECT * FROM priced ORDER BY 1",
     )
     cluster.sql(rates.format(-50_000, -1))
-    with shows_bug("57014"):
-        assert cluster.sql("SET statement_timeout = '30s'", "SELECT * FROM priced ORDER BY 1") == before
+    assert cluster.sql("SET statement_timeout = '30s'", "SELECT * FROM priced ORDER BY 1") == before
 
 
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="set LONG_DRILLS")
 @pytest.mark.parametrize("is_empty", [True, pytest.param(False, marks=known_issue("it reads the group", False))])
 def test_an_insert_costs_the_same_once_its_group_has_grown(launch, is_empty):
     """The view is created on an empty table, or on small groups."""
@@ -57,3 +56,20 @@ def test_an_insert_costs_the_same_once_its_group_has_grown(launch, is_empty):
     large = cost_of_ten_inserts_s(100)
     with shows_bug():
         assert large < 0.1 + 10 * small
+
+
+def test_a_broadcast_join_on_a_costly_key_is_replaced_before_its_first_rescan(launch):
+    """Each rescan would compute all keys again, which takes over a second."""
+    cluster = launch(workers=1, threads=1)
+    key = "md5(repeat({}::text, 1000))".format
+    query = f"SELECT id, points FROM visits JOIN members ON {key('id')} = hash"
+    cluster.sql(
+        "CREATE TABLE visits (id int PRIMARY KEY)",
+        "CREATE TABLE members (hash text PRIMARY KEY, points int)",
+        "INSERT INTO visits SELECT generate_series(1, 200000)",
+        f"INSERT INTO members SELECT {key('id')}, id FROM generate_series(1, 10) id",
+    )
+    assert "broadcast" in str(cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+    until(lambda: "broadcast" not in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v")), "its join is partitioned")
+    assert cluster.sql("UPDATE members SET points = 1", "SELECT sum(id), sum(points) FROM v") == [(55, 10)]

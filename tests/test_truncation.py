@@ -73,7 +73,6 @@ def test_a_refill_stores_rows_in_proportion_to_the_winners_that_were_deleted(loa
         assert max(map(int, re.findall(r"into state.*rows=(\d+)", plan))) < ROWS / 2, plan
 
 
-@known_issue("a top N that has run out of rows at once is never built again with all of them", strict=False)
 def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(loaded):
     for step in range(1, 15):
         is_extreme = f"n NOT BETWEEN {step * 2500} AND {999983 - step * 2500}"
@@ -87,5 +86,10 @@ def test_a_view_whose_winners_keep_going_stays_exact_and_comes_to_keep_all_rows(
     end = time.monotonic() + 20
     while (truncated := [name for name in VIEWS if is_truncated(loaded, name)]) and time.monotonic() < end:
         time.sleep(0.5)
-    with shows_bug():
-        assert not truncated
+    assert not truncated
+
+
+def test_a_top_n_whose_stored_rows_all_go_at_once_comes_to_keep_all_rows(loaded):
+    check_after(loaded, "DELETE FROM t WHERE n > 600000")
+    until(lambda: not is_truncated(loaded, "top"), "the view keeps all its rows")
+    check_after(loaded, "DELETE FROM t WHERE n > 599000")

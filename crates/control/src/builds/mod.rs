@@ -251,7 +251,12 @@ impl Builds {
             }
             // Whether it can keep up shows only once the other backfills leave it time.
             let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
+            // No backpressure spares it further bulk changes through a shared slot. That is an overload, and not its fault.
+            let is_flooded = parts[0].overrun == Some(Overrun::BulkChange)
+                && build.wait.is_flooded(waiting_rows)
+                && catalog.with_all_upstream(id).into_iter().any(|table| catalog.shares_its_slot(table));
             let is_excused = match obstacle {
+                _ if is_flooded && !is_new => true,
                 // It fails with its upstream, if at all, and then comes back with it.
                 _ if !is_new => build.is_rebuild || awaits_upstream || was_shed || self.load.is_full(),
                 None => !is_ready,
@@ -270,7 +275,10 @@ impl Builds {
             }
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
             let needs_time = is_behind && !self.load.is_negligible(waiting_rows);
+            // The room that such a shadow would wait for is what it is to make.
+            let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || self.load.has_displaced());
             let finds_no_room = is_new && !view.has_had_capacity() && needs_time && self.load.is_overloaded();
+            let finds_no_room = finds_no_room && !is_relief;
             let overload =
                 build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);
             if let Some(error) =
@@ -294,7 +302,7 @@ impl Builds {
                 let definitions =
                     (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
                 let needs_room = was_shed || is_new && !view.has_had_capacity();
-                if needs_room && conditions.keeps_reserve && !self.load.is_quiet() {
+                if needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet() {
                     let may_pass = is_new || self.load.may_take_back();
                     entering.extend(may_pass.then_some((id, Entrant { is_new, is_retry: is_ready }, definitions)));
                 } else {

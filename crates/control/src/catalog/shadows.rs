@@ -41,7 +41,10 @@ pub(crate) fn observe(
         let ended = present.filter(|(.., cause)| wanted.is_some() || has_caught_up(*cause));
         definitions.extend(ended.map(|(shadow, ..)| Definition::Drop(*shadow)));
         if let Some(cause) = wanted {
-            let view = outgrown.map_or_else(|| view.clone(), |outgrown| partitioned(view, outgrown));
+            // Workers needn't say again that the view's own plan is outgrown.
+            let is_replanned = |it: &&View| it.plan != view.plan || it.truncations != view.truncations;
+            let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
+            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| partitioned(view, outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
             definitions.push(Definition::Create(ids.next().expect("an id"), shadow));
         }

@@ -83,6 +83,8 @@ pub(crate) struct Wait {
     counted: Duration,
     total: Duration,
     next_attempt: Duration,
+    /// The changes that waited for it at first, and the most that have since.
+    backlogs: (u64, u64),
 }
 
 impl Wait {
@@ -106,6 +108,13 @@ impl Wait {
     /// Counts time for which a new view has waited for the backlog of an outage. [`MAX_DISPLACED`] of that uses up its wait.
     pub fn add_aftermath(&mut self, elapsed: Duration) {
         self.add(elapsed.mul_f64(MAX_TRAILING.div_duration_f64(MAX_DISPLACED)), true, true);
+    }
+
+    /// Notes how many changes wait for it. Returns whether it has been given half as many again as it began with.
+    pub fn is_flooded(&mut self, waiting_rows: u64) -> bool {
+        let (first, most) = &mut self.backlogs;
+        (*first, *most) = (if *first == 0 { waiting_rows } else { *first }, waiting_rows.max(*most));
+        *most > *first + *first / 2
     }
 
     /// Why the view is given up, if it is.

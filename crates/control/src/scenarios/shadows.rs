@@ -127,6 +127,22 @@ fn the_refused_shadow_of_an_outgrown_view_is_tried_again_ever_less_often() {
 }
 
 #[test]
+fn the_shadow_of_an_outgrown_view_waits_for_room_only_while_no_view_waits_for_it() {
+    for trails in [false, true] {
+        let mut story = ready();
+        story.trailing.extend([V, W].into_iter().filter(|_| trails));
+        story.costs.insert(NEXT, 1700);
+        story.symptoms(|barrier, report| {
+            outgrown(barrier, report);
+            (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+        });
+        let took = |it: &Story| 100 + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>();
+        story.live(10, false, took).resume().finish_stages("a", 2).live(20, false, took);
+        assert_eq!(barriers_with(&story, "keeps_rows") > 0, trails);
+    }
+}
+
+#[test]
 fn a_shadow_keeps_nothing_from_being_dropped_or_replaced() {
     let mut story = trailing(backlog::<200>);
     let names = vec!["v".into(), "w".into()];

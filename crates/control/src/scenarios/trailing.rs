@@ -1,3 +1,5 @@
+use seamline_core::source::{Secret, Slot, Source, SourceState};
+
 use super::views::backfilling;
 use super::*;
 
@@ -16,6 +18,33 @@ fn trailing() -> (Story, Epoch) {
 
 fn last_whole(story: &Story, view: RelationId) -> Option<Epoch> {
     story.commit.as_ref()?.last_whole(view).map(|commit| commit.epoch)
+}
+
+/// Creates a table that follows a database through its one slot.
+fn follow(name: &str) -> Command {
+    let source = Source {
+        connector: "postgres".into(),
+        options: Vec::new(),
+        settings: Secret(String::new()),
+        slot: Some("slot".into()),
+        owner: String::new(),
+        state: SourceState::Ready,
+        refreshes: 0,
+        retypings: Vec::new(),
+        types: Default::default(),
+        attached: None,
+        late_stamps: None,
+        has_old_rejects: false,
+        unread_fields: None,
+        has_checked_columns: true,
+    };
+    let relation = Relation {
+        source: Some(source.into()),
+        ..Relation::new(name.into(), Vec::new(), Kind::Table { key: Vec::new() })
+    };
+    let slot =
+        Slot { database: "db".into(), owner: String::new(), settings: Secret(String::new()), is_superseded: false };
+    Command::CreateSource { relation, slot: Some(slot.into()), if_not_exists: false }
 }
 
 fn attempts(story: &Story) -> usize {
@@ -41,6 +70,28 @@ fn attempts_to_rejoin_are_spaced_and_after_ten_minutes_the_view_fails() {
     story.wait(10_000).expect_views("v failed 10/16 -; w failed 10/16 -");
     story.trailing.clear();
     story.command(Command::Refresh(V)).wait(1000).expect_views("v ready 10/10 -; w ready 10/10 -");
+}
+
+#[test]
+fn further_bulk_changes_through_a_shared_slot_fail_no_view_and_one_that_is_too_costly_still_does() {
+    fn backlog<const GROWTH: u64>(barrier: &Barrier, report: &mut EpochReport) {
+        for part in &mut report.builds {
+            (part.overrun, part.input_rows) = (Some(Overrun::BulkChange), 1 << 40);
+            part.waiting_rows = 1000 + GROWTH * barrier.epoch.0;
+        }
+    }
+    let (flood, single): (fn(&Barrier, &mut EpochReport), _) = (backlog::<10>, backlog::<0>);
+    for (symptoms, fails) in [(flood, false), (single, true)] {
+        let mut story = Story::running(true);
+        for name in ["t", "other"] {
+            story.command(follow(name));
+        }
+        story.create("v", Some(2)).finish_stages("a", 2).finish_stages("b", 2).wait(2000);
+        let view = story.catalog.find("v").unwrap().0;
+        story.trailing = [view].into();
+        story.symptoms(symptoms).wait(700_000);
+        assert_eq!(story.catalog.get(view).unwrap().failure().is_some(), fails);
+    }
 }
 
 #[test]

@@ -219,6 +219,11 @@ impl View {
         self.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Backlog(_)))
     }
 
+    /// If it is the shadow of a view that has outgrown its plan, that view.
+    pub fn relieves(&self) -> Option<RelationId> {
+        self.shadow.filter(|shadow| shadow.cause == Cause::Outgrown).map(|shadow| shadow.of)
+    }
+
     /// Whether its backfill brings back a view that had its capacity in the cluster. It is then held back no more than
     /// a view that trails.
     pub fn has_had_capacity(&self) -> bool {

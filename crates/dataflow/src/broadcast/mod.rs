@@ -8,6 +8,7 @@ mod bytes_index;
 mod cache;
 mod hash_table;
 mod integer_index;
+mod rent;
 mod rescan;
 mod shared;
 
@@ -17,6 +18,7 @@ pub(crate) use self::build_side::{Access, BuildSide};
 use self::cache::Cache;
 pub(crate) use self::hash_table::HashTable;
 pub(crate) use self::integer_index::NO_MATCH;
+pub(crate) use self::rent::Rent;
 pub(crate) use self::rescan::Rescan;
 pub(crate) use self::shared::SharedRescans;
 
@@ -29,6 +31,8 @@ pub struct Broadcasts {
     pub(crate) cache: Cache,
     /// Those of the round, if this handle is that of a flow in an epoch.
     pub(crate) rescans: Option<Arc<SharedRescans>>,
+    /// That of the task whose handle this is, if it works for a ready view.
+    pub(crate) rent: Option<Rent>,
 }
 
 impl Broadcasts {

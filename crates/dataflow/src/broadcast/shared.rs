@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::{Changes, Result};
@@ -22,8 +21,6 @@ pub(crate) struct SharedRescans {
     round: Arc<Round>,
     /// Held until this flow has said what it needs.
     undecided: Mutex<Option<mpsc::Sender<()>>>,
-    /// The processor time that this flow has spent on finding rows, in passes or by itself.
-    pub time: Mutex<Duration>,
 }
 
 struct Round {
@@ -60,12 +57,12 @@ impl SharedRescans {
     pub fn new() -> Self {
         let (undecided, decided) = mpsc::channel(1);
         let round = Arc::new(Round { passes: Mutex::default(), decided: decided.into() });
-        Self { round, undecided: Mutex::new(Some(undecided)), time: Mutex::default() }
+        Self { round, undecided: Mutex::new(Some(undecided)) }
     }
 
     /// The same passes, for one more flow, which they also wait for.
     pub fn for_flow(&self) -> Self {
-        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()), time: Mutex::default() }
+        Self { round: self.round.clone(), undecided: Mutex::new(self.undecided.lock().clone()) }
     }
 
     /// Asks for the `columns` of the rows in `range` that `rescan` would find for these `values` of its key; unless this flow

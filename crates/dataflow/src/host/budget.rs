@@ -13,7 +13,8 @@
 //! * **Total.** Changes earn time only as far as an epoch can afford it. The readers of [bulk changes](super::quota) together get
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
-//!   their tables would be backpressured meanwhile.
+//!   their tables would be backpressured meanwhile. But once their time has passed by the wall clock, those that have *turned costly*
+//!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in.
 //! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock. The last
 //!   steps of those that join come first, and so get only what the other views' usual time leaves of it.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
@@ -36,6 +37,7 @@ use crate::host::holdings::Holdings;
 use crate::host::meter::{Cost, Meter};
 use crate::host::panics::contain;
 use crate::host::rescan_times::RescanTimes;
+use crate::host::spending::Work;
 use crate::{Host, Spending};
 
 /// Ordinary views take a microsecond or two for each change.
@@ -109,8 +111,8 @@ struct Accounts {
 #[derive(Default)]
 struct ViewUsage {
     slice: Duration,
-    /// Its time in its last whole epoch.
-    usual: Duration,
+    /// What it did in its last whole epoch.
+    usual: Work,
     time: Duration,
     rows: u64,
     excess: Duration,
@@ -156,6 +158,13 @@ impl EpochBudget {
     /// The processor time of each view that has had work so far.
     pub fn view_times(&self) -> BTreeMap<RelationId, Duration> {
         self.accounts.lock().by_view.iter().map(|(&view, account)| (view, account.time)).collect()
+    }
+
+    /// Has later epochs expect of each view that `is_whole` what it has taken in this one.
+    pub fn note_usual(&self, is_whole: impl Fn(RelationId) -> bool) {
+        for (&view, account) in self.accounts.lock().by_view.iter().filter(|(view, _)| is_whole(**view)) {
+            self.spending.set_usual(view, account.rows, account.time);
+        }
     }
 
     /// The processor time that views may be expected to add to an epoch as they join it: half of what would stop one.
@@ -223,7 +232,7 @@ impl EpochBudget {
         let shared = self.timeout / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
         let equal_part = shared * self.threads / (self.workload.views as u32).max(self.threads);
         let usual = self.spending.usual(view);
-        let slice = equal_part + usual.min(self.timeout / BLAMELESS as u32);
+        let slice = equal_part + usual.time.min(self.timeout / BLAMELESS as u32);
         self.accounts.lock().by_view.entry(view).or_insert(ViewUsage { slice, usual, ..ViewUsage::default() }).rows +=
             rows;
     }
@@ -241,7 +250,7 @@ impl EpochBudget {
         (account.time, *total) = (account.time + time, *total + time);
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
         let is_on_trial = self.workload.trial.views.contains(&view);
-        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * account.usual).min(self.timeout)) };
+        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * account.usual.time).min(self.timeout)) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
         let misses_deadline = self.workload.puts_took + *elapsed + *reserved > self.workload.trial.deadline;
@@ -256,12 +265,22 @@ impl EpochBudget {
         };
         let max_total = self.timeout.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
-        let is_late = is_bulk && *elapsed + self.workload.puts_took > max_total;
-        let is_spent = taken > if is_late { max_total / 2 } else { max_total };
+        let is_late = *elapsed + self.workload.puts_took > max_total;
+        let is_at_fault = if is_bulk { taken > max_total / 2 } else { self.has_turned_costly(account) };
+        let is_spent = taken > max_total || is_late && is_at_fault;
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
             (is_spent && account.time > slice).then_some(Overrun::BulkChange)
+        }
+    }
+
+    /// Whether a view has taken over twice its usual time for each change. One without a past has an equal part of
+    /// [`ORDINARY_TIME`], and at most what the quotas allow for all.
+    fn has_turned_costly(&self, &ViewUsage { usual, rows, time, .. }: &ViewUsage) -> bool {
+        time > match usual.rows {
+            0 => (self.timeout * self.threads).mul_f64((ORDINARY_TIME / self.workload.views as f64).min(1.0)),
+            usual_rows => usual.time.mul_f64(2.0 * (rows as f64 / usual_rows as f64).max(1.0)),
         }
     }
 
@@ -332,7 +351,7 @@ mod tests {
             let budget = budget(views as usize + 1, 0);
             let millis = endless(&budget, views, 0, 1, Overrun::Time).await;
             assert!(millis < 2300, "{millis} ms for {views} views");
-            budget.spending.set_usual(RelationId(views), SECOND / 100);
+            budget.spending.set_usual(RelationId(views), 0, SECOND / 100);
             assert_eq!(run(&budget, views, 0, SECOND / 100, 1).await, None);
         }
     }
@@ -371,12 +390,19 @@ mod tests {
         assert_eq!(endless(&budget, 1, 0, 1, Overrun::Overload).await, 300);
     }
 
-    /// A known issue. Stopping it by the wall clock also stopped the views of the test above.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "held for 6000 ms")]
     async fn a_view_that_turns_costly_in_a_flood_holds_a_crowded_machine_for_three_seconds_at_most() {
         let millis = endless(&budget(1, 4_000_000), 1, 4_000_000, 2, Overrun::BulkChange).await;
         assert!(millis < 3100, "held for {millis} ms");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_epoch_stops_the_views_whose_rows_have_turned_costly_and_not_one_with_more_of_its_usual_rows() {
+        let (rows, budget) = (500_000, budget(10, 500_000));
+        budget.spending.set_usual(RelationId(9), rows / 4, SECOND * 4 / 10);
+        assert_eq!(run(&budget, 9, rows, SECOND * 16 / 10, 2).await, None);
+        (0..9).for_each(|view| budget.spending.set_usual(RelationId(view), rows, SECOND / 100));
+        assert!(endless(&budget, 9, rows, 2, Overrun::BulkChange).await < 1200);
     }
 
     #[tokio::test(start_paused = true)]

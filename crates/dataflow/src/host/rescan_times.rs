@@ -6,7 +6,8 @@
 //! cheaper than a partitioned join for each.
 //!
 //! Below that limit, rescanning is renting and a partitioned join is buying, as in the ski rental problem. A view buys once its
-//! rescans have cost as much as that would, beyond its upkeep. So it never loses more than about one backfill to them.
+//! rescans have cost as much as that would, beyond its upkeep. So it never loses more than about one backfill to them. Rent
+//! is paid in steps as in epochs, or a view that its rescans keep out of the epochs would never buy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

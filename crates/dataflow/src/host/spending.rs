@@ -56,8 +56,8 @@ struct ViewSpending {
     spent: Spent,
     at: Instant,
     flows: BTreeMap<FlowNumber, FlowWork>,
-    /// Its processor time in the last epoch in which it had work, and was not stopped.
-    usual: Duration,
+    /// Its changes and its processor time in the last epoch in which it had work, and was not stopped.
+    usual: Work,
 }
 
 impl Spending {
@@ -77,13 +77,13 @@ impl Spending {
         work.map_or(0.0, |work| work.time.as_nanos() as f64 / work.rows.max(1) as f64).max(1.0)
     }
 
-    /// The processor time that a view took in its last whole epoch.
-    pub(crate) fn usual(&self, view: RelationId) -> Duration {
-        self.0.lock().get(&view).map_or(Duration::ZERO, |account| account.usual)
+    /// What a view did in its last whole epoch.
+    pub(crate) fn usual(&self, view: RelationId) -> Work {
+        self.0.lock().get(&view).map(|account| account.usual).unwrap_or_default()
     }
 
-    pub(crate) fn set_usual(&self, view: RelationId, time: Duration) {
-        self.update(view, Duration::ZERO, |account| account.usual = time);
+    pub(crate) fn set_usual(&self, view: RelationId, rows: u64, time: Duration) {
+        self.update(view, Duration::ZERO, |account| account.usual = Work { rows, time, bytes: 0 });
     }
 
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
@@ -98,7 +98,7 @@ impl Spending {
 
     fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut ViewSpending)) {
         let (now, mut accounts) = (Instant::now(), self.0.lock());
-        let new = || ViewSpending { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Duration::ZERO };
+        let new = || ViewSpending { spent: Spent::default(), at: now, flows: BTreeMap::new(), usual: Work::default() };
         let account = accounts.entry(view).or_insert_with(new);
         (account.spent, account.at) = (aged(account.spent, now - account.at), now);
         account.spent += Spent { total: time, cores: time.div_duration_f64(LATELY) };

@@ -15,10 +15,13 @@
 //! don't depend on `Ri`, and so are no part of either form.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::BooleanArray;
+use parking_lot::Mutex;
 use seamline_core::expr::Expr;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
@@ -29,7 +32,7 @@ use super::Update;
 use super::scan::emit_page;
 use crate::Host;
 use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE};
-use crate::host::meter::Meter;
+use crate::host::meter::{Cost, Meter};
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
@@ -58,12 +61,15 @@ pub(crate) struct Probed {
     pub is_test_of_existence: bool,
 }
 
-/// Runs a `search` for the rows that reach some changed keys. In an epoch, its time counts as that of a rescan.
+/// Runs a `search` for the rows that reach some changed keys, and counts its time as [rent](crate::broadcast::Rent).
 async fn timed<T>(host: &Host, search: impl Future<Output = T>) -> T {
-    let Some(rescans) = &host.broadcasts.rescans else { return search.await };
-    let meter = Meter::default();
-    let found = meter.count(host, search).await;
-    *rescans.time.lock() += meter.read().time;
+    let Some(rent) = host.broadcasts.rent.clone() else { return search.await };
+    let counted = Mutex::new(Duration::ZERO);
+    let count = move |Cost { time, .. }| {
+        rent.add(time.saturating_sub(std::mem::replace(&mut counted.lock(), time)));
+        None::<Infallible>
+    };
+    let Ok((found, _)) = Meter::default().run(host, search, count).await;
     found
 }
 
@@ -219,7 +225,15 @@ impl Difference<'_> {
                 }
             });
             if range.is_empty() || found.iter().map(Changes::len).sum::<usize>() >= page_rows / 2 {
-                self.emit_all(std::mem::take(&mut found), output).await?;
+                let (host, meter, rows) =
+                    (output.host, Meter::default(), found.iter().map(Changes::len).sum::<usize>());
+                output.rows_with_changed_keys = 0;
+                meter.count(host, self.emit_all(std::mem::take(&mut found), output)).await?;
+                // Without a key, it is the transforms that search.
+                if let (None, Some(rent), 1..) = (&rescan, &host.broadcasts.rent, rows) {
+                    let dropped = rows.saturating_sub(output.rows_with_changed_keys);
+                    rent.add(meter.read().time.mul_f64(dropped as f64 / rows as f64));
+                }
             }
         }
         Ok(())

@@ -118,6 +118,8 @@ pub(crate) struct Output<'a> {
     pub cutoffs: Option<&'a Cutoffs>,
     /// The most rows that its operator is about to scan, over all pages, until that has counted them towards its hash tables.
     pub rows_ahead: usize,
+    /// How many rows have got past [`ProbeInputs::only`].
+    pub rows_with_changed_keys: usize,
     pub truncators: Truncators,
     sinks: &'a [Sink],
     errors_target: &'a Target,
@@ -167,6 +169,7 @@ impl<'a> Output<'a> {
             meter,
             cutoffs: None,
             rows_ahead: 0,
+            rows_with_changed_keys: 0,
             truncators: Truncators::default(),
             sinks,
             errors_target,
@@ -248,6 +251,7 @@ impl<'a> Output<'a> {
                             changes = changes.filter(&keep.into());
                             continue;
                         }
+                        self.rows_with_changed_keys += len;
                     }
                     probe.key.iter().for_each(|&key| changes.columns[key] = decode(&changes.columns[key]));
                     let (side, keys) = (&probed.build_sides[&probe.id], changes.project(&probe.key));
@@ -266,7 +270,9 @@ impl<'a> Output<'a> {
                     if fitting < len / 2 {
                         return self.run_parts(sinks, place, slices(changes, fitting), probed).await;
                     }
-                    probe.join(changes, &table, &is_read, |condition, pairs| self.test_pairs(condition, pairs))
+                    probe.timed(self.host, len, || {
+                        probe.join(changes, &table, &is_read, |condition, pairs| self.test_pairs(condition, pairs))
+                    })
                 }
                 Some(transform @ (Transform::Project(scalars) | Transform::Unnest(_, scalars))) => {
                     let fitting = self.rows_that_fit(scalars, &changes);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, NullArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
@@ -17,6 +18,9 @@ use crate::Host;
 use crate::broadcast::{BuildSide, HashTable, NO_MATCH};
 use crate::host::meter::Meter;
 use crate::scalar::Scalar;
+
+/// About the most that a partitioned range join takes to find the matches of a row.
+const RANGE_SEARCH_PER_ROW: Duration = Duration::from_micros(2);
 
 /// The number of a probe within its view. Sinks that have the same probe have the same transforms before it.
 pub(crate) type ProbeId = u32;
@@ -115,6 +119,15 @@ impl Probe {
         let Some(located) = located.filter(|it| keys.len() == 1 || it.bytes() <= max_bytes) else { return Ok(None) };
         meter.make_room(host, located.bytes(), "the matches of one key of a broadcast join").await?;
         Ok(Some(Arc::new(HashTable::new(located.all(None).await?.changes, &trace.layout().key_columns()))))
+    }
+
+    /// Runs the `join` of so many `rows`. With ranges, it tests each against all rows of its key. What that takes beyond a search
+    /// among them is [rent](crate::broadcast::Rent).
+    pub(super) fn timed<T>(&self, host: &Host, rows: usize, join: impl FnOnce() -> T) -> T {
+        let (Some(rent), Some(_)) = (&host.broadcasts.rent, self.ranges) else { return join() };
+        let (began, joined) = ((host.processor_time)(), join());
+        rent.add((host.processor_time)().saturating_sub(began + RANGE_SEARCH_PER_ROW.mul_f64(rows as f64)));
+        joined
     }
 
     /// The join of `left` with `table`, which has all its matches. Columns that are not read later may be left out, and

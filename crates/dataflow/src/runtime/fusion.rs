@@ -15,7 +15,7 @@ use seamline_store::State;
 
 use super::view::View;
 use crate::Host;
-use crate::broadcast::SharedRescans;
+use crate::broadcast::{Rent, SharedRescans};
 use crate::fused::{Bundled, Fused, Share, Unfit};
 use crate::graph::{Flow, Graph};
 use crate::host::meter::{Cost, Meter};
@@ -147,17 +147,18 @@ impl FusedRun {
         rescans: &SharedRescans,
     ) -> impl Future<Output = Result<(Vec<Changes>, Duration, Duration), Unfit>> + use<> {
         let (mut this, rescans, unfit) = (self.clone(), Arc::new(rescans.for_flow()), self.all_unfit());
+        let rent = Rent::default();
         this.host = self.host.timing_scans();
+        this.host.broadcasts.rent = Some(rent.clone());
         match update.before[1].layout().is_replicated() {
-            true => this.host.broadcasts.rescans = Some(rescans.clone()),
+            true => this.host.broadcasts.rescans = Some(rescans),
             false => rescans.decide(),
         }
         let task = run_on(&self.host.foreground, async move {
             let meter = Meter::default();
             let joining = this.fused.join((&this.host, &meter, &this.ownership), update, &this.active);
             let rows = this.limited(&meter, this.host.tuning.timeout, joining).await;
-            let rescan_time = *rescans.time.lock();
-            Ok(rows.and_then(Result::ok).map(|rows| (rows, meter.read().time, rescan_time)))
+            Ok(rows.and_then(Result::ok).map(|rows| (rows, meter.read().time, rent.take())))
         });
         async { task.await.ok().flatten().ok_or(unfit) }
     }

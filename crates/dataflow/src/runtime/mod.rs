@@ -229,6 +229,7 @@ impl Dataflow {
 
         self.hurried = false;
         self.note_backlogs();
+        self.note_awaited_shadows();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
@@ -410,10 +411,10 @@ impl Dataflow {
         let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
         self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
+        rebuild::collect_rents(views, &mut budget.rescan_times.lock());
         self.slow_rescans.charge_rent(&budget.rescan_times.lock(), row_count, |id| state.trace(id).stored_rows());
         let view_times = budget.view_times();
-        let whole = view_times.iter().filter(|(view, _)| !stopped.contains_key(view));
-        whole.for_each(|(&view, &time)| host.spending.set_usual(view, time));
+        budget.note_usual(|view| !stopped.contains_key(&view));
 
         let previous = Epoch(barrier.epoch.0 - 1);
         let covering = ScanPositions::covering(previous, if stopped.is_empty() { &[] } else { &self.partitions });

@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::expr::Expr;
-use seamline_core::{BuildProgress, Outgrown, RelationId};
+use seamline_core::{BuildProgress, Outgrown, Overrun, RelationId};
 use seamline_store::{State, Trace};
 
 use super::Dataflow;
 use super::view::View;
 use crate::backfill::Lags;
 use crate::graph::{ERRORS, Flow, list_index_candidates, rows_of};
+use crate::host::rescan_times::RescanTimes;
 use crate::operator::{Operator, Pipeline, Probed};
+use crate::output::Transform;
+use crate::scalar::Scalar;
 use crate::{Host, Tuning};
 
 /// The nanoseconds that a rescan takes for a row if it only compares stored columns in memory, and at least if it does more.
@@ -44,6 +47,18 @@ impl Dataflow {
         }
     }
 
+    /// Tells the shadows of outgrown views whether anyone waits for them. They take load away, so they then wait for no room.
+    pub(super) fn note_awaited_shadows(&mut self) {
+        let has_shed = self.views.values().any(|view| view.overrun() == Some(Overrun::Overload));
+        for (id, relation, _) in self.catalog.shadows() {
+            let is_awaited = |of: &_| has_shed || self.views.get(of).is_some_and(|view| view.overrun().is_some());
+            let relieves = relation.view().and_then(|view| view.relieves()).filter(is_awaited);
+            if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+                build.relieves = relieves;
+            }
+        }
+    }
+
     /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
     /// estimate, as the first rescan of a table that has grown may already be too long.
     pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
@@ -64,6 +79,15 @@ impl Dataflow {
     /// See [`seamline_core::EpochReport::failing`].
     pub(super) fn failing(&self) -> Vec<RelationId> {
         if self.catalog.shadows().next().is_some() { self.state.with_runs_in(ERRORS) } else { Vec::new() }
+    }
+}
+
+/// Adds to an epoch's rescan `times` those of the trailing views' steps since the epoch before.
+pub(super) fn collect_rents(views: &BTreeMap<RelationId, View>, times: &mut RescanTimes) {
+    for (&id, view) in views {
+        for (&flow, rent) in view.build.iter().flat_map(|build| &build.rents) {
+            times.add(view.graph.flows[flow].inputs[0], id, rent.take());
+        }
     }
 }
 
@@ -97,11 +121,19 @@ fn is_outgrown(host: &Host, state: &State, flow: &Flow) -> bool {
     let is_stored = |probe: &Probed| {
         probe.key.as_ref().is_some_and(|key| key.iter().all(|value| matches!(value.expr(), Expr::Column(_))))
     };
+    // A rescan for a probe without a key takes every row through all the transforms before it.
+    let follows_strings = |probe: &Probed| {
+        let is_it = |transform: &Transform| matches!(transform, Transform::Probe(it) if it.id == probe.id);
+        let before =
+            flow.sinks.iter().filter_map(|sink| Some(&sink.transforms[..sink.transforms.iter().position(is_it)?]));
+        before.flatten().any(|it| matches!(it, Transform::Project(values) if values.iter().any(Scalar::may_widen)))
+    };
+    let is_cheap = |probe: &Probed| is_stored(probe) || probe.key.is_none() && !follows_strings(probe);
     let nanos_per_row = match () {
         () if pipeline.probes.iter().all(is_stored) && scanned.bytes_in_bucket() <= host.memory_bytes / 2 => {
             STORED_KEY_NANOS
         }
-        () if pipeline.probes.iter().all(|probe| probe.key.is_none() || is_stored(probe)) => OTHER_KEY_NANOS,
+        () if pipeline.probes.iter().all(is_cheap) => OTHER_KEY_NANOS,
         // A key that is computed may cost anything, up to all that the flow takes for a row.
         () => {
             let work = host.spending.of_flows(flow.view()).remove(&flow.number).unwrap_or_default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::RelationId;
-use seamline_store::{ArrangementId, State};
+use seamline_store::{ArrangementId, State, Truncator};
 
 use super::view::View;
 use crate::Host;
@@ -18,7 +18,7 @@ const MAX_REFILLS: u32 = 8;
 pub(super) struct Refills(BTreeMap<ArrangementId, (u64, u32)>);
 
 impl Refills {
-    /// The views that, as of a commit, have a large group running low, have refilled too often, or could no longer do so in time.
+    /// The views that, as of a commit, have a large group running low, have refilled too often or too much, or could no longer do so in time.
     pub fn outgrown(&mut self, host: &Host, state: &State, views: &BTreeMap<RelationId, View>) -> BTreeSet<RelationId> {
         let known = std::mem::take(&mut self.0);
         let is_outgrown = |flow: &&Flow| match &flow.operator {
@@ -32,6 +32,10 @@ impl Refills {
             Operator::Pipeline(pipeline) if pipeline.is_refill => {
                 let scanned = state.trace(flow.inputs[0]);
                 let rows = scanned.net_rows().min(scanned.stored_rows()) as f64;
+                let refilled: u64 = flow.sinks.iter().map(|sink| state.trace(sink.target.id).net_rows()).sum();
+                if refilled > scanned.net_rows() / Truncator::ROWS_PER_KEPT_ROW as u64 {
+                    return true;
+                }
                 // Both limits are twice those for a new view, so that none is built again just after it was built.
                 scanned.bytes_in_bucket() > host.memory_bytes
                     || !Truncated::can_refill(&host.tuning, rows / host.threads as f64 / 2.0, 0.0)

@@ -13,7 +13,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -22,7 +21,7 @@ use seamline_core::memory::{self, Reservation};
 use seamline_core::{Overrun, RelationId, Result, SqlState, WorkerIndex, batches};
 use seamline_store::{ArrangementId, Block, Bundle, Cut, Key, Sorted, State, Trace, retry};
 
-use crate::broadcast::SharedRescans;
+use crate::broadcast::{Rent, SharedRescans};
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
 use crate::fused::{Share, Unfit};
 use crate::graph::Flow;
@@ -405,7 +404,8 @@ impl Rounds<'_> {
         let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
         let (mut host, flow, ownership) = (self.host.timing_scans(), flow.clone(), self.exchange.ownership.clone());
         host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
-        let budget = self.budget.clone();
+        let (budget, rent) = (self.budget.clone(), Rent::default());
+        host.broadcasts.rent = Some(rent.clone());
         run_on(budget.pool_for(self.host, flow.view()), async move {
             let mut given = Given { rows: update.rows() as u64, bytes: update.bytes() as u64 };
             for (_, pending) in &settled {
@@ -449,7 +449,7 @@ impl Rounds<'_> {
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
             host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
-            let rescan_time = host.broadcasts.rescans.as_ref().map_or(Duration::ZERO, |it| *it.time.lock());
+            let rescan_time = rent.take();
             budget.rescan_times.lock().add(flow.inputs[0], flow.view(), rescan_time);
             Ok((outcome?, Work { time: maintenance.time.saturating_sub(rescan_time), ..maintenance }))
         })

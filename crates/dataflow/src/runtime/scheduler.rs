@@ -1,4 +1,5 @@
 //! Which steps run, and where. Ready views that have begun to trail go first, oldest first, as their readers are waiting.
+//! One that has outgrown its plan shares its place with its shadow, as either may be the quicker way back.
 //!
 //! Other views take turns, so a small one doesn't wait behind a large one. In its turn a view
 //! catches up if that is due, and otherwise scans. But while it can scan, catching up gets a quarter of its time at most:
@@ -134,8 +135,11 @@ impl Scheduler {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
         // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
-        let goes_on =
-            |build: &Build| build.limiter.is_paused() || build.step_time < ENOUGH_TIME * self.host.threads as u32;
+        let goes_on = |build: &Build| {
+            build.relieves.is_some()
+                || build.limiter.is_paused()
+                || build.step_time < ENOUGH_TIME * self.host.threads as u32
+        };
         let may_step =
             |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || views[id].build.iter().all(goes_on);
         let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
@@ -205,7 +209,7 @@ impl Scheduler {
         unfinished: &[RelationId],
         state: &State,
     ) -> impl Iterator<Item = (usize, RelationId)> {
-        let is_urgent = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| self.is_urgent(build));
+        let is_urgent = move |id: &RelationId| self.urgent_place(views, *id).is_some();
         let is_shed = move |id: &RelationId| views[id].overrun() == Some(Overrun::Overload);
         let needs_room = move |id: &RelationId| is_shed(id) || views[id].overrun().is_none();
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
@@ -219,12 +223,10 @@ impl Scheduler {
             };
             ranked().filter(|other| other.rank <= Some(rank)).count() < max_ahead && ranked().count() < max_in_all
         };
-        let unfinished = unfinished.iter().copied();
-        let urgent = unfinished
-            .clone()
-            .filter(is_urgent)
-            .chain(unfinished.filter(move |id| is_shed(id) || is_scarce && needs_room(id)));
-        urgent.enumerate().filter(has_slot)
+        let (mut urgent, others): (Vec<_>, Vec<_>) = unfinished.iter().copied().partition(is_urgent);
+        urgent.sort_by_cached_key(|&id| self.urgent_place(views, id));
+        let returning = others.into_iter().filter(move |id| is_shed(id) || is_scarce && needs_room(id));
+        urgent.into_iter().chain(returning).enumerate().filter(has_slot)
     }
 
     /// Whether a view is behind for the cost of its changes. One that only has long scans under way is better served by turns, in
@@ -244,9 +246,12 @@ impl Scheduler {
         self.steps_that_fit().min(MAX_CONCURRENT_STEPS).saturating_sub(self.max_own_steps()).max(self.max_own_steps())
     }
 
-    fn is_urgent(&self, build: &Build) -> bool {
-        build.overrun.is_some_and(|it| it != Overrun::Overload)
-            && build.step_time < URGENT_TIME * self.host.threads as u32
+    /// If a view is urgent: the trailing view whose readers wait for it, and the time that its steps have had. The least go first.
+    fn urgent_place(&self, views: &Views, id: RelationId) -> Option<(RelationId, Duration)> {
+        let build =
+            views[&id].build.as_ref().filter(|build| build.step_time < URGENT_TIME * self.host.threads as u32)?;
+        let awaited = build.relieves.unwrap_or(id);
+        (views.get(&awaited)?.overrun()? != Overrun::Overload).then_some((awaited, build.step_time))
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.
@@ -461,9 +466,10 @@ impl Scheduler {
         let other = scanner.clone().or(other).map(remote);
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
         // Ranks shift as views finish, and ids don't.
-        let place = if self.is_urgent(build) { view.0 } else { view.0 | 1 << 31 };
+        let place = self.urgent_place(views, *view).map_or(view.0 | 1 << 31, |(awaited, _)| awaited.0);
         let background = self.host.background.for_class(class).behind_by(HANDICAP * rank.map_or(0, |_| place));
-        let host = Host { background, ..self.host.in_background() };
+        let mut host = Host { background, ..self.host.in_background() };
+        host.broadcasts.rent = build.rents.get(&claims[0].flow).cloned();
         let results = if steps.len() > 1 {
             start_shared_scan(&host, steps)
         } else if is_split {

@@ -21,6 +21,7 @@ use seamline_store::{ArrangementId, State};
 
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
+use crate::broadcast::Rent;
 use crate::exchange::{Piece, ShuffleLane};
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget};
@@ -71,6 +72,10 @@ pub(crate) struct Build {
     pub is_held: bool,
     /// See [`seamline_core::catalog::View::has_had_capacity`].
     pub has_had_capacity: bool,
+    /// If it is the shadow of an outgrown view, and that trails or others have been shed: that view.
+    pub relieves: Option<RelationId>,
+    /// If it trails, what its steps have paid since the last epoch, by the flows' indices.
+    pub rents: BTreeMap<usize, Rent>,
 }
 
 /// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
@@ -152,6 +157,7 @@ impl View {
         let backfills = || flows.map(|(index, flow)| (index, backfill(flow))).collect();
         let build = self.build.get_or_insert_with(|| Build { stage, backfills: backfills(), ..Build::default() });
         (build.overrun, build.stopped_in, build.is_joining) = (Some(overrun), epoch.next(), false);
+        build.backfills.keys().for_each(|&flow| _ = build.rents.entry(flow).or_default());
     }
 
     /// Attaches the flows of the present stage, at the end of `epoch`.
