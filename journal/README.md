@@ -45,6 +45,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [shadows](shadows.md) | building a view again, unseen, when that beats catching up or its plan is outgrown |
 | [trailing](trailing.md) | how a ready view that becomes too costly falls behind alone, and why admission no longer predicts |
+| [unbounded-epochs](unbounded-epochs.md) | which work escapes an epoch's budget, and why stopping large merges lost |
 | [busy-cluster](busy-cluster.md) | backfills beside a high load; one time allowance for all costly views; how the control loop has shrunk |
 | [near-capacity](near-capacity.md) | why a high load broke the five seconds |
 | [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers carry no changes |

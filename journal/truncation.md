@@ -54,4 +54,4 @@ each view, as its salts ran out one after another, and ten views trailed for 70 
 
 A reserve that outlasts twelve rebuilds would have been an eighteenth of the rows, by calculation, and no fixed share is enough for every rate. So a minimum of a time, or of the relation's key, is no longer truncated.
 That costs such a view the gain above. The same seed then reached 2.62 s in place of 69.74, and nothing trailed; each is one run, and the machine was less crowded for the second.
-A queue by any other order still meets the same fault.
+A queue by any other order met the same fault, until [rebuilds stopped waiting](bugs/shadow-waited-behind-its-own-view.md).

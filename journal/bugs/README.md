@@ -52,6 +52,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
@@ -220,6 +221,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
+- [A top N whose stored rows all went at once was never built again](top-n-refilled-and-never-rebuilt.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
@@ -234,7 +236,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
+- [A view that trailed for its plan was never built again with another](trailing-view-kept-its-outgrown-plan.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
+- [A view that turned costly in a flood held a slow machine's epoch for 6 s](costly-view-on-a-slow-machine.md)
 - [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
 - [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
@@ -323,6 +327,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Kafka tables of the first release kept its unsafe defaults](kafka-first-release-defaults.md)
 - [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
+- [Large transactions in a row delayed the other tables of their slot](backpressure-held-a-whole-slot.md)
 - [Loads ignored what a Parquet file says of its columns](parquet-annotations-were-ignored.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
 - [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
@@ -342,6 +347,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
+- [One `INSERT` of narrow rows held all commits for seconds](large-insert-in-one-epoch.md)
+- [One batch of a query's cross join kept a core beyond `--threads`](long-poll-took-a-core.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
@@ -413,6 +420,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
+- [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [The shares of memory added up to more than the whole](shares-added-up-to-more-than-the-memory.md)
