@@ -34,7 +34,9 @@ pub(crate) fn observe(
         let backlog = parts.get(&id).and_then(|parts| backlog(parts));
         let wanted = backlog.or(outgrown.map(|_| Cause::Outgrown));
         let wanted = wanted.filter(|&wanted| {
-            let is_due = |(_, it, cause): &(_, &Arc<Relation>, _)| outdoes(wanted, *cause, it.failure().is_some());
+            let is_due = |&(shadow, it, cause): &(_, &Arc<Relation>, _)| {
+                outdoes(wanted, cause, it.failure().is_some()) || backlog.is_some() && is_overtaken(shadow, reports)
+            };
             !is_new(id) && view.seeds.is_empty() && present.is_none_or(is_due)
         });
         let has_caught_up = |cause| matches!(cause, Cause::Backlog(_)) && !trailing.contains(&id);
@@ -64,6 +66,12 @@ fn backlog(parts: &[&BuildProgress]) -> Option<Cause> {
     let (waiting_rows, input_rows) = (sum(|part| part.waiting_rows), sum(|part| part.input_rows));
     let is_refused = parts.iter().flat_map(|part| &part.hopeless).any(|error| error.state == SqlState::REFUSED);
     (is_refused || BuildProgress::is_cheaper_anew(waiting_rows, input_rows)).then_some(Cause::Backlog(waiting_rows))
+}
+
+/// Whether more changes wait for a `shadow` itself than its inputs have rows, as when those that it was stuck on have been deleted.
+fn is_overtaken(shadow: RelationId, reports: &[EpochReport]) -> bool {
+    let mut parts = reports.iter().flat_map(|report| &report.builds).filter(|part| part.view == shadow);
+    parts.any(|it| it.overrun.is_none() && BuildProgress::is_cheaper_anew(it.waiting_rows, it.input_rows))
 }
 
 /// Whether a shadow for the cause `wanted` is to take the place of one for the cause `present`.

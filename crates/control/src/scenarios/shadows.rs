@@ -81,6 +81,16 @@ fn a_view_starts_again_unseen_if_clearly_more_changes_wait_than_its_inputs_have_
 }
 
 #[test]
+fn so_does_its_shadow() {
+    let mut story = trailing(backlog::<200>);
+    story.symptoms(|barrier, report| {
+        backlog::<300>(barrier, report);
+        parts(report, NEXT).for_each(|part| (part.waiting_rows, part.input_rows) = (126, 100));
+    });
+    assert_eq!(shadows(story.wait(2000)), [(V, Cause::Backlog(600), "backfilling")]);
+}
+
+#[test]
 fn after_a_refusal_the_view_goes_on_until_twice_as_many_changes_wait() {
     let mut story = trailing(backlog::<200>);
     story.symptoms(|barrier, report| {
