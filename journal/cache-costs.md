@@ -12,7 +12,7 @@ save about 2% on these tables. The causes were these, in order of size.
 | cause | how it showed | cure |
 | --- | --- | --- |
 | `min` and top N unpacked the first rows of *all* keys again for each batch of unread blocks of *any* key | 44% of the epochs' time | Only keys with unread blocks are unpacked in that loop. Rows that sort after the `n`th of any run are pruned by one column, before the others are touched (`store/read/heads.rs`). |
-| A full cache kept the process at the mark where freed memory goes back to the kernel at once | page faults were 8% of a scan | Two marks: the cache shrinks at the lower, and memory is purged at the higher (`seamline/node/process.rs`). |
+| A full cache kept the process at the mark where freed memory goes back to the kernel at once | page faults were 8% of a scan | Two marks: the cache shrinks at the lower, and memory is purged at the higher (`seamline/resident.rs`). |
 | The cache was charged for its blocks' lengths, and not for their allocations | 1 GB more resident than the cache and all else | Blocks aim at 30 KiB, to fit a size class of 32; they are copied to their exact size, and charged for their class. |
 | Scans passed through the cache, a block and a system call at a time | 5% of a scan | A scan of more than the cache holds reads adjacent blocks in one call, from files that stay open, has the device read ahead, and bypasses a full cache. |
 | Binary searches ran in step only within a block, which often has one key | 20% of the epochs' time | 64 blocks are searched in step (`store/read/probes.rs`). The gain is small: 13% remains. |

@@ -19,6 +19,8 @@ use crate::shard;
 
 /// With fewer rows than this for each owner, blocks would cost more than their rows.
 const FEW_ROWS: usize = 48;
+/// The most bytes of rows that travel [`Loose`] at a time. Their owner unpacks all such rows at once, and blocks a page at a time.
+const MAX_LOOSE_BYTES: usize = 256 << 10;
 
 /// Rows for one worker's partitions of one arrangement.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,7 +47,7 @@ impl Piece {
     /// Pieces for the owners of the rows.
     pub fn deal(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> Vec<Self> {
         let stretches = rows.stretches(|partition| ownership.owner(partition));
-        if rows.len() < FEW_ROWS * stretches.len() {
+        if rows.len() < FEW_ROWS * stretches.len() && rows.bytes() <= MAX_LOOSE_BYTES {
             let parts = Loose::split(rows, stretches.iter().map(|(_, rows)| rows.clone()));
             let piece = |((owner, _), part)| Self { owner, id, rows: Form::Loose(part) };
             return stretches.into_iter().zip(parts).map(piece).collect();

@@ -13,6 +13,7 @@ mod lock;
 mod node;
 mod ports;
 mod rebuild;
+mod resident;
 mod status;
 mod thread_cache;
 mod up;

@@ -9,6 +9,8 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 
+use crate::resident::before_allocating;
+
 /// The largest block that is cached, in bytes.
 const MAX_BLOCK_BYTES: usize = 512;
 /// The bytes between two size classes, and their least alignment.
@@ -107,8 +109,11 @@ unsafe impl GlobalAlloc for ThreadCache {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
         let cached = class.and_then(|class| CACHE.with(|cache| cache.lists[class.0].pop()));
-        // SAFETY: as the caller promises.
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        cached.unwrap_or_else(|| {
+            before_allocating(layout.size());
+            // SAFETY: as the caller promises.
+            unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) }
+        })
     }
 
     #[inline]
@@ -116,6 +121,7 @@ unsafe impl GlobalAlloc for ThreadCache {
         // SAFETY: as the caller promises.
         unsafe {
             if Class::of(layout).is_none() {
+                before_allocating(layout.size());
                 return MiMalloc.alloc_zeroed(layout);
             }
             let block = self.alloc(layout);
@@ -149,7 +155,10 @@ unsafe impl GlobalAlloc for ThreadCache {
         unsafe {
             let resized = Layout::from_size_align_unchecked(size, layout.align());
             match (Class::of(layout), Class::of(resized)) {
-                (None, None) => MiMalloc.realloc(block, layout, size),
+                (None, None) => {
+                    before_allocating(size);
+                    MiMalloc.realloc(block, layout, size)
+                }
                 (old, new) if old == new => block,
                 _ => {
                     let moved = self.alloc(resized);

@@ -31,7 +31,7 @@ pub struct Options {
 pub fn run(Options { workers, resume, identity, cadence }: Options) -> Result<()> {
     process::prepare();
     // It holds little, but may have dozens of threads that wait for files.
-    process::forgo_huge_pages();
+    crate::resident::forgo_huge_pages();
     let (peers, clients) = (Pool::Coordination.start(2)?, Pool::Clients.start(1)?);
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;

@@ -63,7 +63,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
     let vault = Vault::new(&[&environment.secret, &identity.access.password_key()?]).for_store(bucket.clone());
     let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
-        store: process::share_memory(resources.memory, store)?.fetching_at_most(resources.memory / 64),
+        store: crate::resident::share_memory(resources.memory, store)?.fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: executor.pool(Class::Epochs),
         storing: executor.pool(Class::Flushes),
