@@ -36,6 +36,8 @@ const MAX_PERIODS_UNWATCHED: u64 = 10;
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
 /// How many looks there are while large blocks of the size of the whole memory are allocated.
 const LOOKS_PER_MEMORY: u64 = 64;
+/// The share of the memory, as a divisor, by which the ledger acts early. Work goes on growing until it has given way.
+const MARGIN_PART: u64 = 16;
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// The bytes of the large blocks that have been allocated since one of them led to a look.
@@ -50,7 +52,7 @@ struct Watch {
     watcher: Thread,
 }
 
-/// Gives freed memory back, if a new block of so many `bytes` might take the process above its high-water mark. It allocates nothing.
+/// Gives freed memory back, if a new block of so many `bytes` might take the process above its [`reuse_mark`]. It allocates nothing.
 #[inline]
 pub fn before_allocating(bytes: usize) {
     if bytes >= LARGE_BLOCK_BYTES
@@ -68,8 +70,11 @@ impl Watch {
         }
         // A block is resident only once it has been written to, which the last ones may not have been.
         let unseen_bytes = UNSEEN_BYTES.swap(0, Relaxed);
-        if resident_bytes(&self.statm).is_some_and(|bytes| bytes + unseen_bytes > high_water(self.memory_bytes)) {
-            give_back();
+        let bytes = resident_bytes(&self.statm).unwrap_or(0) + unseen_bytes;
+        if bytes > reuse_mark(self.memory_bytes) {
+            stop_keeping();
+        }
+        if bytes > high_water(self.memory_bytes) {
             // Only the watcher may shrink the cache, as this thread may hold one of its locks.
             self.watcher.unpark();
         }
@@ -87,16 +92,22 @@ fn resident_bytes(statm: &File) -> Option<u64> {
     Some(resident.saturating_sub(of_files) * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64)
 }
 
-/// The resident size above which no freed memory is kept, in bytes.
+/// The resident size above which no freed memory is kept for reuse, in bytes. On a small worker that is well below the high-water
+/// mark: threads place their pages of small blocks in what was kept, and each then stays resident as a whole, however empty it is.
+fn reuse_mark(memory_bytes: u64) -> u64 {
+    high_water(memory_bytes).min(memory_bytes.saturating_sub(BURST_BYTES))
+}
+
+/// The resident size above which all threads [trim their heaps](trim_heap), in bytes.
 fn high_water(memory_bytes: u64) -> u64 {
     memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4)
 }
 
-/// Gives back what has been freed, and from now on each page as it is freed. Other threads follow with their own heaps.
-fn give_back() {
+/// Gives back what has been freed, and from now on each page as it is freed.
+fn stop_keeping() {
     set_purge_delay(Duration::ZERO);
-    SHORTAGES.fetch_add(1, Relaxed);
-    trim_heap();
+    // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
+    unsafe { libmimalloc_sys::mi_arenas_purge() };
 }
 
 fn set_purge_delay(delay: Duration) {
@@ -131,9 +142,9 @@ pub fn trim_heap() {
 
 /// Gives the ledger `memory_bytes` and tells it what the process holds, and returns `store` with a memory cache that takes what all else leaves.
 ///
-/// The cache has under half of the memory, and shrinks whenever the process is above a low-water mark. Above a high-water mark
-/// the allocator also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of
-/// what the next takes. The marks are apart because a full cache keeps the process at the first, and memory that is given back
+/// The cache has under half of the memory, and shrinks whenever the process is above a low-water mark. Above its [`reuse_mark`]
+/// the allocator gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of
+/// what the next takes. On all but small workers that is the higher mark, because a full cache keeps the process at the first, and memory that is given back
 /// all the time costs a page fault whenever it is used.
 pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     memory::set_limit(memory_bytes as usize);
@@ -166,13 +177,18 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
-            if bytes > high_water {
-                give_back();
+            if bytes > reuse_mark(memory_bytes) {
+                stop_keeping();
             } else {
                 set_purge_delay(if last_tight.is_some() { PURGE_DELAY } else { AMPLE_PURGE_DELAY });
             }
+            if bytes > high_water {
+                SHORTAGES.fetch_add(1, Relaxed);
+                trim_heap();
+            }
             let left_bytes = if bytes > high_water { held().unwrap_or(bytes) } else { bytes };
-            memory::observe(left_bytes as usize, watched.stats().memory_bytes.saturating_sub(min_cache_bytes) as usize);
+            let evictable_bytes = watched.stats().memory_bytes.saturating_sub(min_cache_bytes);
+            memory::observe((left_bytes + memory_bytes / MARGIN_PART) as usize, evictable_bytes as usize);
             if bytes > high_water || last_purge.elapsed() > PURGED_WITHIN {
                 (cache_bytes, last_purge) = (0, Instant::now());
             }

@@ -420,6 +420,7 @@ impl Rounds<'_> {
             };
             let work = async {
                 for (input, pending) in &settled {
+                    meter.announce(pending.unpacked_bytes() as usize).await;
                     let mut rest = Key::everything();
                     while !rest.is_empty() {
                         let page =

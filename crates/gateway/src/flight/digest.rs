@@ -67,6 +67,9 @@ impl Hasher {
                 let decimals = values.as_primitive::<Decimal128Type>().values();
                 self.numbers(&Vec::from_iter(decimals.iter().map(|it| it.wrapping_mul(factor))));
             }
+            Dictionary(_, unpacked) if matches!(**unpacked, Utf8 | LargeUtf8 | Binary | LargeBinary) => {
+                self.coded_strings(values)?
+            }
             Dictionary(_, unpacked) => self.values(&cast(values, unpacked)?)?,
             Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => {
                 let strings = cast(values, &Binary)?;
@@ -85,6 +88,17 @@ impl Hasher {
             // No column takes any other type, so this one has been dropped, and is ignored.
             _ => {}
         }
+        Ok(())
+    }
+
+    /// Adds dictionary-encoded strings as if they were plain ones. Unpacking them would double the memory of their batch.
+    fn coded_strings(&mut self, coded: &ArrayRef) -> Result<()> {
+        let coded = coded.as_any_dictionary();
+        let (codes, strings) = (coded.normalized_keys(), cast(coded.values(), &DataType::Binary)?);
+        let strings = codes.iter().map(|&code| strings.as_binary::<i32>().value(code));
+        self.numbers(&Vec::from_iter(strings.clone().map(|it| it.len() as i32)));
+        self.0.update(&strings.clone().map(|it| it.len() as u64).sum::<u64>().to_le_bytes());
+        strings.for_each(|it| self.0.update(it));
         Ok(())
     }
 
