@@ -1,5 +1,6 @@
 """A session that starts as JDBC's do, in the time zone of its machine, against one of PostgreSQL's in that zone."""
 
+import os
 from datetime import timedelta
 
 import psycopg
@@ -7,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from harness import Stream, known_issue, outcome, patiently, refused, shows_bug, until
+from harness.clocks import wrong_clock
 from harness.oracle import assert_same
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
@@ -258,6 +260,24 @@ def test_a_retention_keeps_what_is_recent_by_the_clocks_of_a_stream(cluster, hou
     assert after_a_pass(cluster, "u") == {1, 2}
 
 
+@pytest.mark.parametrize("hours_behind", [0, 5])
+def test_the_rows_of_a_stream_that_falls_idle_expire_on_time(launch, tmp_path, hours_behind):
+    """The cluster is down for two hours, after which only the newest row is within the retention."""
+    cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION.replace('10', '150')}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    local = cluster.value("SELECT localtimestamp") - timedelta(hours=hours_behind)
+    stream.send(1, [(1, local), (2, local - timedelta(hours=1))])
+    stream.acknowledgement()
+    assert after_a_pass(cluster, "u") == {1, 2}
+    assert cluster.value("SELECT count(*) FROM seamline.source_offsets") == 1
+    cluster.kill()
+    cluster.environment |= wrong_clock(tmp_path, 2 * 3600)
+    cluster.start()
+    assert patiently(after_a_pass, cluster, "u") >= {1}
+    until(lambda: cluster.sql("SELECT id FROM u") == [(1,)], "the older row is gone")
+
+
 def test_a_retention_that_names_utc_infers_no_other_zone(cluster):
     cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION[:-1]}, retention_timezone = 'UTC')")
     stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
@@ -301,7 +321,7 @@ def test_a_retention_deletes_a_local_time_of_an_easterly_zone_once_it_is_old(clu
 
 
 @known_issue("where no zone is named, a stream's old row of UTC looks like a new one from the west")
-def test_a_retention_deletes_the_old_rows_of_an_idle_stream(cluster):
+def test_a_retention_deletes_the_rows_of_a_stream_that_brings_only_old_ones(cluster):
     cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
     stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
     stream.send(1, [(1, cluster.value("SELECT localtimestamp") - timedelta(hours=3))])

@@ -2,26 +2,28 @@
 //!
 //! Each pass reads the keys of the expired rows at a commit, as any query would, and deletes them a bounded batch at a time.
 //! A deletion tests each row's time again, so a row that has been renewed meanwhile stays; and it is bound to the retention,
-//! so a pass ends at the commit that changes that. A pass keeps no state, and views see its deletions as they see any others.
+//! so a pass ends at the commit that changes that. Views see its deletions as they see any others.
 //!
-//! A stream doesn't say which zone its local times are in. But its clocks have reached the newest time that it has brought. So
-//! that bounds how far west it can be, and the retention goes by that zone too.
+//! A stream doesn't say which zone its local times are in. But its clocks had reached the newest time in the table when
+//! that came. So that bounds how far west it can be, and the retention goes by that zone too. The bound is stored among the table's
+//! offsets, as a stream that falls idle doesn't move west.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, TimeUnit, TimestampSecondType};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Expiry, Relation};
 use seamline_core::cluster::{Cluster, Read, Snapshot};
+use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
-use crate::job::offsets;
+use crate::job::{Job, all_offsets};
 
 /// The most rows that one epoch deletes. Fewer are tried if they are too wide for a statement.
 const MAX_ROWS_AT_ONCE: usize = 1 << 16;
@@ -31,18 +33,18 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_PER_READING: u32 = 20;
 
 /// The zones west of UTC are behind it by so many half hours.
-const WESTERN_HALF_HOURS: std::ops::RangeInclusive<i64> = 2..=24;
+const WESTERN_HALF_HOURS: std::ops::RangeInclusive<u64> = 2..=24;
 /// No zone is further ahead of UTC, so a later time tells nothing of anybody's clock.
 const MAX_SECONDS_EAST: i64 = 14 * 3600;
 /// How far a producer's clock may be ahead of the confirmed time.
 const SKEW_SECONDS: i64 = 300;
 
 /// Makes pass after pass over a table, until it is dropped.
-pub async fn run(cluster: Arc<dyn Cluster>, table: RelationId) {
+pub async fn run(job: Job, cluster: Arc<dyn Cluster>, table: RelationId) {
     let (mut rows_at_once, mut pace) = (MAX_ROWS_AT_ONCE, Pace::default());
     loop {
         let mut reading = Duration::ZERO;
-        match pass(&*cluster, table, rows_at_once, &mut reading).await {
+        match pass(&job, &*cluster, table, rows_at_once, &mut reading).await {
             Err(error) if error.state == SqlState::LIMIT_EXCEEDED && rows_at_once > 1 => rows_at_once /= 4,
             Err(error) => tracing::debug!(table = table.0, "expired rows will be deleted later: {error}"),
             Ok(()) => {}
@@ -65,11 +67,17 @@ impl Pace {
     }
 }
 
-async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, reading: &mut Duration) -> Result<()> {
+async fn pass(
+    job: &Job,
+    cluster: &dyn Cluster,
+    id: RelationId,
+    rows_at_once: usize,
+    reading: &mut Duration,
+) -> Result<()> {
     let snapshot = cluster.snapshot().await?;
     let Some(table) = snapshot.catalog().get(id).filter(|table| table.expiry.is_some()).cloned() else { return Ok(()) };
     let began = Instant::now();
-    let zone = zone_of_streams(&*snapshot, id, &table).await?;
+    let zone = zone_of_streams(job, &*snapshot, id, &table).await?;
     *reading += began.elapsed();
     let expiry = table.expiry.clone().map(|expiry| expiry.with_zones(&zone));
     let selection =
@@ -99,27 +107,49 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
 }
 
 /// The most westerly zone that a table's streams may be in, if they bring local times of no named zone, and may be west of UTC.
-async fn zone_of_streams(snapshot: &dyn Snapshot, id: RelationId, table: &Relation) -> Result<Option<String>> {
+async fn zone_of_streams(
+    job: &Job,
+    snapshot: &dyn Snapshot,
+    id: RelationId,
+    table: &Relation,
+) -> Result<Option<String>> {
     let expiry = table.expiry.as_ref().expect("a table with a retention");
-    let (column, is_named) = (expiry.column, !expiry.zones.is_empty());
-    if is_named
-        || !table.columns[column].has_local_times()
-        || table.source.is_none() && offsets(snapshot, id).await?.is_empty()
-    {
+    if !expiry.zones.is_empty() || !table.columns[expiry.column].has_local_times() {
         return Ok(None);
     }
-    let now = snapshot.confirmed_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64 + SKEW_SECONDS;
-    let streams = snapshot.read(Read { relation: id, selection: Default::default(), columns: vec![column] }).await?;
-    let (mut batches, mut half_hours) = (stream::iter(streams).flatten(), *WESTERN_HALF_HOURS.end());
+    let mut offsets = all_offsets(snapshot, id).await?;
+    let stored = offsets.remove(Expiry::PRODUCER);
+    if table.source.is_none() && offsets.is_empty() {
+        return Ok(None);
+    }
+    // The later the time, the longer rows are kept.
+    let now = snapshot.time().max(SystemTime::now());
+    let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64 + SKEW_SECONDS;
+    let newest = newest_time(snapshot, id, expiry.column, now + MAX_SECONDS_EAST).await?;
+    let by_age = (now.saturating_sub(newest).max(0) as u64 / 1800).min(*WESTERN_HALF_HOURS.end());
+    let found = Offset { last: by_age, history_token: newest.to_be_bytes().into() };
+    let half_hours = match stored {
+        Some(stored) if stored.history_token == found.history_token => stored.last.min(by_age),
+        _ => {
+            let offsets = vec![(id, Expiry::PRODUCER.into(), found)];
+            job.admit(Batch { writes: Vec::new(), offsets }).await.map(|_| by_age)?
+        }
+    };
+    Ok(WESTERN_HALF_HOURS
+        .contains(&half_hours)
+        .then(|| format!("GMT+{:02}:{:02}", half_hours / 2, half_hours % 2 * 30)))
+}
+
+/// The newest time in a column that isn't past a `limit`, in seconds since 1970; or the least of all times.
+async fn newest_time(snapshot: &dyn Snapshot, table: RelationId, column: usize, limit: i64) -> Result<i64> {
+    let streams = snapshot.read(Read { relation: table, selection: Default::default(), columns: vec![column] }).await?;
+    let (mut batches, mut newest) = (stream::iter(streams).flatten(), i64::MIN);
     while let Some(batch) = batches.try_next().await? {
         let times = cast(batch.column(0), &DataType::Timestamp(TimeUnit::Second, None))?;
-        let ages = times.as_primitive::<TimestampSecondType>().iter().flatten().map(|time| now.saturating_sub(time));
-        half_hours = ages.filter(|age| *age >= -MAX_SECONDS_EAST).map(|age| age / 1800).fold(half_hours, i64::min);
-        if !WESTERN_HALF_HOURS.contains(&half_hours) {
-            return Ok(None);
-        }
+        let times = times.as_primitive::<TimestampSecondType>().iter().flatten();
+        newest = times.filter(|time| *time <= limit).fold(newest, i64::max);
     }
-    Ok(Some(format!("GMT+{:02}:{:02}", half_hours / 2, half_hours % 2 * 30)))
+    Ok(newest)
 }
 
 #[cfg(test)]

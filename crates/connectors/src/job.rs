@@ -11,7 +11,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Expiry, Relation};
 use seamline_core::cluster::{Acknowledgement, Command, Lag, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
@@ -166,6 +166,13 @@ pub fn panicked() -> Error {
 
 /// A table's last offsets, by producer.
 pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, Offset>> {
+    let mut offsets = all_offsets(snapshot, table).await?;
+    offsets.remove(Expiry::PRODUCER);
+    Ok(offsets)
+}
+
+/// The same, with what its retention keeps among them.
+pub async fn all_offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, Offset>> {
     let pin = Pin { column: 0, values: batch_of(vec![Arc::new(Int64Array::from(vec![i64::from(table.0)]))], 1) };
     let selection = Selection { pins: vec![pin], ..Selection::default() };
     let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2, 3] }).await?;

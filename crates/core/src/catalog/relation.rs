@@ -89,6 +89,9 @@ pub struct Expiry {
 }
 
 impl Expiry {
+    /// The name under which a table's offsets have the zone that its streams were last found in. No stream or source has that name.
+    pub const PRODUCER: &str = "";
+
     /// The same retention, with these zones too.
     pub fn with_zones<'a>(self, more: impl IntoIterator<Item = &'a String>) -> Self {
         let zones = BTreeSet::from_iter(more.into_iter().cloned().chain(self.zones));

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, St
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
 use seamline_core::access::{Principal, Role};
-use seamline_core::catalog::{Relation, View, ViewState};
+use seamline_core::catalog::{Expiry, Relation, View, ViewState};
 use seamline_core::cluster::{
     Cluster, CommitStatus, Costs, Lag, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
 };
@@ -422,7 +422,9 @@ async fn offsets(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
     let (mut batches, mut rows) = (stream::select_all(snapshot.read(read).await?), Vec::new());
     while let Some(batch) = batches.try_next().await? {
         for (row, &table) in batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate() {
-            if let Some(table) = snapshot.catalog().get(RelationId(table as u32)).filter(|it| it.sink.is_none()) {
+            if let Some(table) = snapshot.catalog().get(RelationId(table as u32)).filter(|it| it.sink.is_none())
+                && batch.column(1).as_string::<i32>().value(row) != Expiry::PRODUCER
+            {
                 let producer = Type::Text.to_text(batch.column(1), row).and_then(text);
                 rows.push(vec![text(&table.name), producer, Type::BigInt.to_text(batch.column(2), row)]);
             }
