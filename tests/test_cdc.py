@@ -497,7 +497,7 @@ OF_NEITHER = [
 @pytest.mark.parametrize("encoding", ["UTF8", "LATIN1", "WIN1252", "SQL_ASCII"])
 def test_text_is_measured_and_hashed_as_in_its_own_encoding_or_not_at_all(cluster, upstream, encoding):
     follow_in_encoding(cluster, upstream, encoding, "('ab'), ('éb')")
-    unlike = {"UTF8": [], "SQL_ASCII": OF_CODES + OF_CHARACTERS}.get(encoding, OF_BYTES + OF_CODES)
+    unlike = {"UTF8": [], "LATIN1": OF_BYTES, "SQL_ASCII": OF_CODES + OF_CHARACTERS}.get(encoding, OF_BYTES + OF_CODES)
     for call in OF_BYTES + OF_CODES + OF_CHARACTERS + OF_NEITHER:
         query = f"""SELECT {call.replace("@", '(k COLLATE "C")')} FROM t WHERE k = """
         agree(cluster, upstream, query + "'ab'")
@@ -518,11 +518,12 @@ def test_text_in_sql_ascii_has_the_same_bytes_here(cluster, upstream):
     agree(cluster, upstream, 'SELECT k::"char"::text FROM t')
 
 
-@known_issue("ascii is refused in LATIN1, although its characters have the same codes here")
-def test_text_in_latin1_has_the_same_codes_here(cluster, upstream):
-    follow_in_encoding(cluster, upstream, "LATIN1", "('éb')")
-    with shows_bug("0A000"):
-        agree(cluster, upstream, "SELECT ascii(k) FROM t")
+def test_the_option_for_c_does_not_give_an_encoding_the_codes_of_latin1(cluster, upstream):
+    source = upstream.source("t")
+    follow_in_encoding(cluster, upstream, "WIN1252", "('€')")
+    cluster.sql(f"CREATE TABLE in_c {source[:-1]}, collation = 'C')")
+    with refused("0A000", "in the encoding of a followed table"):
+        cluster.sql("SELECT ascii(k) FROM in_c")
 
 
 def test_the_option_for_c_counts_the_characters_of_utf8_in_sql_ascii(cluster, upstream):

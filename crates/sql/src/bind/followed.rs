@@ -56,9 +56,14 @@ impl<'a> Binder<'a> {
         self.require_single_bytes(text, UpstreamTypes::has_other_bytes)
     }
 
-    /// The same for its characters' codes.
+    /// The same for its characters' codes. `LATIN1` has those of Unicode. It is the one encoding that has other bytes than UTF-8
+    /// in the same order, but the option `collation = 'C'` gives that order to any.
     pub(super) fn guard_codes(&mut self, text: Scalar) -> Scalar {
-        self.require_single_bytes(text, |types| types.has_other_encoding)
+        let in_c = self.context.catalog.iter().filter(|(_, table)| table.has_option("collation", "C"));
+        let in_c = Vec::from_iter(in_c.filter_map(|(_, table)| Some(&table.source.as_ref()?.types)));
+        self.require_single_bytes(text, |types| {
+            types.has_other_encoding && (types.counts_bytes || types.has_other_byte_order || in_c.contains(&types))
+        })
     }
 
     /// Text whose characters are counted or told apart, made to fail if upstream would take one of them for several.
@@ -138,7 +143,7 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn require_single_bytes(&mut self, text: Scalar, is_needed: fn(&UpstreamTypes) -> bool) -> Scalar {
+    fn require_single_bytes(&mut self, text: Scalar, is_needed: impl Fn(&UpstreamTypes) -> bool) -> Scalar {
         self.in_c.has_guardable_call = true;
         let is_ascii = text.as_literal().is_some_and(|literal| literal.is_none_or(str::is_ascii));
         match !is_ascii && self.followed.iter().any(|types| is_needed(types)) {
