@@ -683,6 +683,16 @@ def test_the_key_must_be_named_if_several_unique_indexes_could_be_it(small, rece
     assert receiver.sql("SELECT email, note FROM report") == [("b", "mine")]
 
 
+def test_a_sink_goes_on_with_a_new_password(small, receiver):
+    small.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t"))
+    await_epoch(small, receiver)
+    receiver.set_password("new")
+    with refused("22023", "password"):
+        small.sql("ALTER SINK report SET (password = 'wrong')")
+    small.sql("ALTER SINK report SET (password = 'new')", "INSERT INTO t VALUES (2)")
+    await_equal(small, receiver, "report", "t")
+
+
 def test_a_sink_whose_key_has_become_ambiguous_goes_on_once_it_is_named(small, receiver):
     """An index that the key implies is no rival."""
     receiver.sql("CREATE TABLE report (email text, id int, note text, UNIQUE (email, id), UNIQUE (id))")

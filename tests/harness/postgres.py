@@ -92,6 +92,10 @@ class Upstream(Postgres):
         self.administer(user, "CREATE DATABASE app OWNER app", "SELECT pg_reload_conf()")
         return self
 
+    def set_password(self, password):
+        self.administer(f"ALTER USER app PASSWORD '{password}'")
+        self.url = f"postgresql://app:{password}@127.0.0.1:{self.port}/app"
+
     def connect(self):
         options = "-c extra_float_digits=3 -c intervalstyle=postgres"
         return psycopg.connect(self.url, autocommit=True, options=options)

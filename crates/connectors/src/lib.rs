@@ -33,6 +33,7 @@ use self::options::Options;
 pub use self::options::{Altered, Defined};
 pub use self::ownership::awaits_detaching;
 pub use self::postgres::needs_copy;
+pub use self::postgres::sink::set_password as set_sink_password;
 pub use self::supervisor::run;
 pub use self::vault::Vault;
 

@@ -15,6 +15,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use chrono::Utc;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::cluster::Command;
 use seamline_core::source::SourceState;
@@ -47,6 +48,9 @@ const BATCH_BYTES: usize = 4 << 20;
 const BLOCKING_POLL: Duration = Duration::from_millis(250);
 /// After how many unfinished copies in a row a table is reported as down.
 const MAX_SILENT_COPIES: u32 = 4;
+/// After how many it stops, once it has also been down for so many seconds. Until then, its slot keeps the log for it.
+const MAX_COPIES: u32 = 8;
+const MAX_DOWN_SECONDS: i64 = 3600;
 
 /// A snapshot that other connections can take up, while the one that has exported it is left alone.
 struct Exported {
@@ -91,6 +95,10 @@ impl TableCopy<'_> {
     /// Makes one attempt. It returns a misfit if no further attempt would do better.
     pub async fn run(&self) -> Result<Option<Misfit>> {
         let Self { job, target, link, .. } = *self;
+        let is_overdue = link.down_since.is_some_and(|since| Utc::now().timestamp() - since > MAX_DOWN_SECONDS);
+        if is_overdue && link.unfinished_copies >= MAX_COPIES {
+            return Ok(Some(Misfit::stop(target.table, self.broken_off("has been given up"))));
+        }
         let mut catalog = Connection::open(self.database, Purpose::Sql).await?;
         let Some(shape) = self.shape(&mut catalog).await? else {
             return Ok(Some(Misfit::stop(target.table, format!("{} has been dropped", link.shape.name))));
@@ -123,7 +131,7 @@ impl TableCopy<'_> {
         drop(job.admit(Batch { writes: Vec::new(), offsets: vec![position.of_table(target.table)] }).await?);
         if truncated_by.is_none() {
             let mut link = progress.link;
-            link.unfinished_copies = 0;
+            (link.unfinished_copies, link.down_since) = (0, None);
             job.set_settings(target.table, plain(&link), link.types()).await?;
         }
         if let Some(reason) = reason {
@@ -167,6 +175,8 @@ impl TableCopy<'_> {
         let mut reader = self.reader(snapshot).await?;
         let shape = self.shape(&mut reader).await?.filter(|shape| self.publication().has(shape));
         let mut link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
+        link.down_since =
+            link.down_since.or((link.unfinished_copies >= MAX_SILENT_COPIES).then(|| Utc::now().timestamp()));
         link.unfinished_copies += 1;
         let mut mirror = Mirror::new(self.target.clone(), &link, Rejects::new(self.target));
         mirror.truncate();
@@ -241,13 +251,17 @@ impl TableCopy<'_> {
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
             job.amend(table, Command::Retype(table, column, sql_type)).await?;
         }
-        let trouble = DOWN.error(format!(
-            "the copy of {} has been broken off {} times, and has started over. To end, it needs a time without recoveries, \
-             changes of workers, lost connections, or rewrites upstream",
-            link.shape.name, self.link.unfinished_copies
-        ));
+        let trouble = DOWN.error(self.broken_off("has started over"));
         job.report(table, (self.link.unfinished_copies >= MAX_SILENT_COPIES).then_some(&trouble));
         Ok(())
+    }
+
+    fn broken_off(&self, outcome: &str) -> String {
+        format!(
+            "the copy of {} has been broken off {} times, and {outcome}. To end, it needs a time without recoveries, \
+             changes of workers, lost connections, or rewrites upstream",
+            self.link.shape.name, self.link.unfinished_copies
+        )
     }
 
     fn altered(&self) -> Error {

@@ -55,6 +55,9 @@ pub struct Link {
     /// How many copies have been begun since the last that was completed.
     #[serde(default)]
     pub unfinished_copies: u32,
+    /// Since when the table has been down for those, in seconds since 1970.
+    #[serde(default)]
+    pub down_since: Option<i64>,
 }
 
 impl Link {
@@ -111,6 +114,7 @@ impl Link {
             had_code_points: false,
             abandoned_offset: 0,
             unfinished_copies: 0,
+            down_since: None,
         };
         if link.types().has_unicode_ctype {
             let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \

@@ -98,8 +98,7 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     let owner = job.vault.owner().await?;
     let Some(own) = catalog.slots().get(slot).filter(|slot| slot.owner == owner) else { return pending().await };
     *concerned = followers(&catalog, slot);
-    let sources = catalog.followers(slot).filter_map(|(_, table)| table.source.as_deref());
-    let database = job.vault.open::<Database>(&own.settings)?.shared_by(sources)?;
+    let database = login(job, &catalog, slot, own)?;
     if is_in_others_use(job, slot, own, &database).await? {
         return give_up(job, slot, owner).await;
     }
@@ -135,6 +134,21 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
         }
     }
     Ok(())
+}
+
+/// How to reach a slot's database. A slot that is only left to be dropped gets no new password, and so goes by its successor's.
+fn login(job: &Job, catalog: &Catalog, slot: &str, own: &Slot) -> Result<Database> {
+    let open = |name: &str, slot: &Slot| {
+        let sources = catalog.followers(name).filter_map(|(_, table)| table.source.as_deref());
+        job.vault.open::<Database>(&slot.settings)?.shared_by(sources)
+    };
+    let is_successor = |(name, other): &(&String, &Slot)| {
+        (&other.database, &other.owner) == (&own.database, &own.owner)
+            && catalog.is_named(name)
+            && !catalog.is_named(slot)
+    };
+    let newer = catalog.slots().iter().find(is_successor).and_then(|(name, other)| open(name, other).ok());
+    newer.map_or_else(|| open(slot, own), Ok)
 }
 
 /// Whether the slot's reader is none of this cluster's workers, which never confirm more than it has committed. That
@@ -318,7 +332,7 @@ impl<'a> Session<'a> {
     /// the tables that follow the log meanwhile.
     async fn copy_one(&self, tables: &[&Table], scratch: &Path) -> Result<Option<Misfit>> {
         for &table in tables.iter().cycle() {
-            let Table { target, link, .. } = table;
+            let (target, link) = (&table.target, &self.link_for_attempt(table).await?);
             let copy = TableCopy { job: self.job, database: &self.database, slot: self.slot, scratch, target, link };
             let copied = tokio::select! {
                 copied = copy.run() => copied,
@@ -336,6 +350,16 @@ impl<'a> Session<'a> {
             }
         }
         self.outdated(None).await.map(|()| None)
+    }
+
+    /// A table's link, with the count of the copies that this session has begun.
+    async fn link_for_attempt(&self, Table { target, link, .. }: &Table) -> Result<Link> {
+        let snapshot = self.job.source_writer.snapshot().await?;
+        let latest = snapshot.catalog().get(target.table).unwrap_or(&target.relation);
+        let stored: Link = self.job.vault.open(&latest.source.as_ref().expect("a follower").settings)?;
+        let mut link = link.clone();
+        (link.unfinished_copies, link.down_since) = (stored.unfinished_copies, stored.down_since);
+        Ok(link)
     }
 
     /// Checks the tables while the log is quiet, which also shows whether the database is there at all. And takes the tables

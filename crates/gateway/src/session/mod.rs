@@ -406,12 +406,14 @@ impl Session {
                 interrupt
                     .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault, &dropped))
                     .await?;
-                let command = Command::Create { relation, if_not_exists: false }.bound(binding);
-                if is_held {
-                    interrupt.guard(self.hold_change(Change::Command(command))).await?;
-                } else {
-                    self.command(command, interrupt).await?;
-                }
+                self.run_or_hold(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
+            }
+            Statement::SetSinkPassword { drop: drop_old, mut relation, password } => {
+                drop(snapshot);
+                let sink = relation.sink.as_mut().expect("bound as one");
+                interrupt.guard(seamline_connectors::set_sink_password(sink, password, &self.vault)).await?;
+                let command = Command::Together(vec![*drop_old, Command::Create { relation, if_not_exists: false }]);
+                self.run_or_hold(command.bound(binding), interrupt).await?;
             }
             Statement::CreateTableAs(table, query) => {
                 let (staging, rows, command) = self.stage_query(table, query, snapshot, interrupt).await?;
@@ -478,6 +480,13 @@ impl Session {
             }
         }
         Ok(Response::Done(tag.into()))
+    }
+
+    async fn run_or_hold(&mut self, command: Command, interrupt: &Interrupt) -> Result<()> {
+        match self.holds_changes() {
+            true => interrupt.guard(self.hold_change(Change::Command(command))).await,
+            false => self.command(command, interrupt).await.map(drop),
+        }
     }
 
     /// Starts a statement that returns rows.

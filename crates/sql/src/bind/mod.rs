@@ -400,7 +400,7 @@ impl<'a> Binder<'a> {
                     }
                 }
             }
-            Syntax::AlterSink { name, options } => Statement::Command(self.alter_sink(name, options)?),
+            Syntax::AlterSink { name, options } => self.alter_sink(name, options)?,
             Syntax::CreateView(view) => self.create_view(view)?,
             Syntax::CreateIndex(index) => self.create_index(index)?,
             Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {

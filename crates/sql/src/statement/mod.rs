@@ -86,6 +86,15 @@ pub enum Statement {
     },
     /// Create this sink, with the destination that these unchecked options describe.
     CreateSink(Relation, Vec<(String, Secret)>),
+    /// Replace a sink by one with another password.
+    SetSinkPassword {
+        /// Drops the old one.
+        drop: Box<Command>,
+        /// The new one, as yet with the old one's settings.
+        relation: Relation,
+        /// It is unchecked.
+        password: Secret,
+    },
     /// Create this table, with the rows of this query.
     CreateTableAs(Relation, Query),
     /// Set these unchecked options of a table's source, and reset those without a value.
@@ -210,9 +219,11 @@ impl Statement {
             Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) | Self::Command(_) => None,
             Self::CopyFiles(_) | Self::Export(..) => Some(Need::Role(Role::Writer)),
             Self::CreateTableAs(table, _) => Some(Need::Creation(name::split(&table.name).0.into())),
-            Self::RefreshTable(_) | Self::CreateSource { .. } | Self::CreateSink(..) | Self::AlterSource(..) => {
-                Some(Need::Role(Role::Admin))
-            }
+            Self::RefreshTable(_)
+            | Self::CreateSource { .. }
+            | Self::CreateSink(..)
+            | Self::SetSinkPassword { .. }
+            | Self::AlterSource(..) => Some(Need::Role(Role::Admin)),
         }
     }
 }

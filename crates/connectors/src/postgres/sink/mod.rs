@@ -20,15 +20,19 @@ use std::sync::Arc;
 
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
+use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 pub use self::claim::define;
 use self::receiver::{Receiver, Record};
+use super::TIMEOUT;
+use super::connection::{Connection, Purpose, for_client, within};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
 use crate::sink::{Destination, changes_since, input, session};
+use crate::vault::Vault;
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -61,6 +65,14 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
         }
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// Gives a sink another password. It logs in first, so that a wrong one is refused.
+pub async fn set_password(sink: &mut Sink, Secret(password): Secret, vault: &Vault) -> Result<()> {
+    let mut settings: Settings = vault.open(&sink.settings)?;
+    settings.database.password = password;
+    within(TIMEOUT, Connection::open(&settings.database, Purpose::Sql)).await.map_err(for_client)?;
+    vault.seal(&settings, settings.database.has_password()).map(|sealed| sink.settings = sealed)
 }
 
 /// Has the receiver take each commit in one transaction.

@@ -403,8 +403,8 @@ impl<'a> Binder<'a> {
     }
 
     /// Replaces a sink by one with other options. Its settings stay, so it goes on from the position that its receiver records.
-    pub(in crate::bind) fn alter_sink(&self, name: &ObjectName, options: &[(String, Secret)]) -> Result<Command> {
-        let mut relation = Relation::clone(self.existing(name)?.1);
+    pub(in crate::bind) fn alter_sink(&self, name: &ObjectName, options: &[(String, Secret)]) -> Result<Statement> {
+        let (mut relation, mut password) = (Relation::clone(self.existing(name)?.1), None);
         for (option, Secret(value)) in options {
             let Some(sink) = &mut relation.sink else {
                 return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a sink", relation.name)));
@@ -413,9 +413,12 @@ impl<'a> Binder<'a> {
                 sink.connector == "kafka",
                 "ALTER SINK of a sink to Kafka, which can be dropped and created again under its name,",
             )])?;
-            if !Sink::COLUMN_OPTIONS.contains(&&**option) {
+            if option == "password" {
+                password = Some(Secret(value.clone()));
+                continue;
+            } else if !Sink::COLUMN_OPTIONS.contains(&&**option) {
                 let known = Sink::COLUMN_OPTIONS.join(" and ");
-                return Err(SqlState::INVALID_ARGUMENT.error(format!("only a sink's {known} can be altered")));
+                return Err(SqlState::INVALID_ARGUMENT.error(format!("only a sink's password, {known} can be altered")));
             }
             sink.options.retain(|(other, _)| other != option);
             sink.options.push((option.clone(), value.clone()));
@@ -423,7 +426,12 @@ impl<'a> Binder<'a> {
         }
         let names = vec![relation.name.clone()];
         let drop = Command::Drop { names, noun: Noun::Sink, if_exists: false, cascade: false };
-        Ok(Command::Together(vec![drop, Command::Create { relation, if_not_exists: false }]))
+        Ok(match password {
+            Some(password) => Statement::SetSinkPassword { drop: drop.into(), relation, password },
+            None => {
+                Statement::Command(Command::Together(vec![drop, Command::Create { relation, if_not_exists: false }]))
+            }
+        })
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
