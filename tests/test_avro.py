@@ -264,6 +264,8 @@ def test_a_table_waits_for_its_registry_and_rejects_nothing(cluster, mock, regis
     registry.login = "ana:first"
     login = {"schema_registry_username": "ana", "schema_registry_password": "first"}
     follow("id int", [framed(registry, record(id="int"), {"id": 1})], **login)
+    # Every worker has found the topic, which didn't exist at first.
+    await_state(cluster, "running")
     assert "first" not in cluster.value("SHOW CREATE TABLE t")
     registry.login, registry.failure = ("ana:second", None) if failure == 401 else (registry.login, failure)
     mock.send(

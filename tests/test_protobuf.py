@@ -121,6 +121,17 @@ def test_upserts_of_well_known_types(cluster, mock, registry):
     assert found == ([(0, *(it[2] for it in known.values())), (1, *[None] * len(known))], [])
 
 
+def test_a_date_without_a_year_keeps_its_fields_and_is_no_date(cluster, mock, registry):
+    write, birthday = (
+        serializer(registry, message_type("partial", dict.fromkeys("jd", date_pb2.Date))),
+        {"month": 2, "day": 3},
+    )
+    rows, [reason] = follow(
+        cluster, mock, registry, "j jsonb, d date", [write(j=birthday), write(d=birthday)], on_error="skip"
+    )
+    assert rows == [({"year": 0} | birthday, None)] and 'column "d"' in reason
+
+
 def test_schemas_in_text_evolve_and_refer_to_others(cluster, mock, registry):
     registry.register(
         {"schema": "package shop; enum State { OPEN = 1; PAID = 2; }", "schemaType": "PROTOBUF"}, "shop/state.proto"

@@ -6,8 +6,8 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
-from harness import known_issue, refused, shows_bug, until
-from harness.kafka import await_offsets
+from harness import refused, until
+from harness.kafka import await_offsets, await_state
 from harness.registry import Handler, Registry
 
 
@@ -118,17 +118,6 @@ def test_an_id_that_the_registry_gives_to_another_schema_is_not_read_by_the_old(
     until(lambda: cluster.sql("SELECT * FROM t ORDER BY id") == [(7, 50), (50, 7)], "the reject is decoded again")
 
 
-def test_a_known_schema_is_read_while_the_registry_is_down(cluster, mock, registry, read):
-    schema, _, message = FORMATS["avro"]
-    registry.register(schema, "t-value")
-    read("avro", message)
-    registry.failure = 503
-    time.sleep(1.1)
-    mock.send("t", [message])
-    await_offsets(cluster, {"t/0": 1})
-    assert cluster.sql("SELECT * FROM t") == [(7, 50)] * 2
-
-
 def test_an_id_that_is_reused_while_the_cluster_is_down_misreads_no_older_message(cluster, mock, registry, read):
     old, new, message = FORMATS["avro"]
     registry.register(old, "t-value")
@@ -163,16 +152,37 @@ def test_a_reused_id_is_noticed_with_the_very_next_message(cluster, mock, regist
     assert (2,) in cluster.sql("SELECT source_offset FROM t_rejected")
 
 
-@known_issue("a known schema is trusted while the registry can't be asked")
-def test_an_id_that_is_reused_while_the_registry_cannot_be_asked_misreads_no_message(cluster, mock, registry, read):
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_a_message_waits_while_the_registry_cannot_be_asked_about_its_id(cluster, mock, registry, read, is_reused):
     old, new, message = FORMATS["avro"]
     registry.register(old, "t-value")
     read("avro", message, on_error="skip")
-    registry.entries[0], registry.failure = new, 503
+    registry.entries[0], registry.failure = new if is_reused else old, 503
+    mock.send("t", [message])
+    assert "schema registry answers 503" in await_state(cluster, "down")
+    assert cluster.sql("SELECT * FROM t") == [(7, 50)]
+    registry.failure = None
+    await_offsets(cluster, {"t/0": 1})
+    await_state(cluster, "running")
+    assert cluster.sql("SELECT * FROM t") == [(7, 50)] * (2 - is_reused)
+    assert cluster.value("SELECT count(*) FROM t_rejected") == is_reused
+
+
+def test_a_slow_registry_is_asked_about_every_batch(cluster, mock, registry, read):
+    old, new, message = FORMATS["avro"]
+    registry.register(old, "t-value")
+
+    class Slow(list):
+        def __getitem__(self, index):
+            time.sleep(0.7)
+            return super().__getitem__(index)
+
+    registry.entries = Slow([old])
+    read("avro", message, on_error="skip")
+    registry.entries = Slow([new])
     mock.send("t", [message])
     await_offsets(cluster, {"t/0": 1})
-    with shows_bug():
-        assert cluster.sql("SELECT * FROM t") != [(7, 50)] * 2
+    assert cluster.sql("SELECT * FROM t") == [(7, 50)]
 
 
 def test_a_refresh_misreads_no_message_whose_id_was_reused(cluster, registry, read):

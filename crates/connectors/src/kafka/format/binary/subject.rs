@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use seamline_core::Result;
 
 use super::Serialization;
@@ -16,11 +16,6 @@ use crate::kafka::registry::OUTAGE;
 
 /// How long batches gather to share one check.
 const GATHER_TIME: Duration = Duration::from_millis(200);
-/// A check that fails, or takes longer than this, is followed by a pause without checks.
-const MAX_CHECK_TIME: Duration = Duration::from_millis(500);
-/// That pause, as a multiple of the check's time; and the least that it lasts.
-const PAUSE_PER_CHECK: u32 = 20;
-const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 pub const REUSED_ID: &str = "the registry has given its id to another schema; if the rejected messages were written with \
     the new one, set the option schema_registry again";
@@ -51,30 +46,25 @@ pub struct UsedSchema {
     pub(super) digest: u32,
 }
 
-/// Asks the registry whether ids still stand for the schemas that were used. One that is down, or has lost them, changes nothing.
+/// Asks the registry whether ids still stand for the schemas that were used. An id that it has lost stands for no other.
 pub struct Recheck {
     /// Until when batches should wait for others.
     pub gathers_until: Instant,
-    paused_until: Instant,
 }
 
 impl Recheck {
     pub fn new() -> Self {
-        Self { gathers_until: Instant::now(), paused_until: Instant::now() }
+        Self { gathers_until: Instant::now() }
     }
 
-    /// Whether the batches must be decoded again. It blocks.
-    pub fn finds_change(&mut self, serialization: &Serialization, used: BTreeSet<&UsedSchema>) -> Result<bool> {
-        let began = Instant::now();
-        if used.is_empty() || began < self.paused_until {
+    /// Whether the batches must be decoded again. It blocks, and fails if the registry can't be asked.
+    pub fn finds_change(&mut self, serialization: &Serialization, used: &BTreeSet<&UsedSchema>) -> Result<bool> {
+        if used.is_empty() {
             return Ok(false);
         }
+        self.gathers_until = Instant::now() + GATHER_TIME;
         let (registry, kind) = serialization.registry_and_kind();
-        let answers = block_on(join_all(used.iter().map(|it| registry.fetch(&it.subject, it.id, kind))))?;
-        self.gathers_until = began + GATHER_TIME;
-        if answers.iter().any(Result::is_err) || began.elapsed() > MAX_CHECK_TIME {
-            self.paused_until = Instant::now() + (began.elapsed() * PAUSE_PER_CHECK).max(MIN_PAUSE);
-        }
-        Ok(used.iter().zip(answers).any(|(it, answer)| matches!(answer, Ok(Ok(texts)) if digest(&texts) != it.digest)))
+        let answers = block_on(try_join_all(used.iter().map(|it| registry.fetch(&it.subject, it.id, kind))))??;
+        Ok(used.iter().zip(answers).any(|(it, answer)| answer.is_ok_and(|texts| digest(&texts) != it.digest)))
     }
 }

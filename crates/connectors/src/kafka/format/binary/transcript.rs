@@ -1,6 +1,6 @@
 //! The JSON that a binary value is transcribed to, within a bound.
 
-use std::fmt::{Debug, Display, Write};
+use std::fmt::{Debug, Write};
 use std::ops::Range;
 
 use base64::Engine;
@@ -100,10 +100,13 @@ impl Transcript {
         digits.map(|digits| self.raw(&digits)).ok_or_else(|| "a decimal is empty, or out of range".into())
     }
 
-    /// Adds the `text` of a date or a time. A `value` that has none becomes a string that no such column takes, so that it gets its
-    /// message rejected only if it is needed.
-    pub fn time(&mut self, text: Option<String>, value: impl Display) {
-        self.string(&text.unwrap_or_else(|| format!("out of range: {value}")));
+    /// Adds the `text` of a date or a time. One that has none becomes an object with its `ticks`, which no such column takes. So it
+    /// gets its message rejected only if it is needed as a time.
+    pub fn time(&mut self, text: Option<String>, ticks: i64) {
+        match text {
+            Some(text) => self.string(&text),
+            None => self.raw(&format!(r#"{{"ticks":{ticks}}}"#)),
+        }
     }
 }
 

@@ -59,10 +59,11 @@ impl<'a> Reader<'a> {
                 let unscaled = if let Some(Wire::Delimited(it @ [_, ..])) = self.last(base, 0) { it } else { &[0] };
                 self.out.decimal(unscaled, number(2) as i32)?;
             }
-            &meaning => {
-                let numbers = [0, 1, 2, 3].map(number);
-                self.out.time(time(meaning, numbers), format_args!("{:?}", &numbers[..fields.len()]));
-            }
+            &meaning => match time(meaning, [0, 1, 2, 3].map(number)) {
+                Some(text) => self.out.string(&text),
+                // Such as a date without a year. No column of dates or times takes an object.
+                None => self.record(fields, base, depth)?,
+            },
         }
         self.stack.truncate(base);
         Ok(())
