@@ -362,15 +362,29 @@ def test_an_array_of_intervals_which_debezium_leaves_out_is_not_null(upstream, s
     await_equal(cluster, upstream, "id")
 
 
+def test_an_array_that_debezium_leaves_out_is_not_taken_for_null(upstream, start, cluster):
+    """Unless it has been added here, which may come before upstream does."""
+    upstream.sql("CREATE DOMAIN d AS int", "CREATE TABLE t (id int PRIMARY KEY, bits bit(3)[], ds d[])")
+    start("id int PRIMARY KEY, bits text[], ds int[]", ignored_columns="ds")
+    cluster.sql("ALTER TABLE t ADD early int[]")
+    for id, (column, ignored) in enumerate([("bits", "bits"), ("ds", "bits, ds")]):
+        upstream.sql(f"INSERT INTO t VALUES ({id}, '{{101}}', '{{1}}')")
+        until(lambda: cluster.sql("SELECT 1 FROM t_rejected"), "the row is rejected")
+        with refused("22000", f'column "{column}": Debezium leaves out'):
+            cluster.sql("SELECT * FROM v")
+        cluster.sql(f"ALTER TABLE t SET (ignored_columns = '{ignored}')")
+    upstream.sql("INSERT INTO t VALUES (2)")
+    await_equal(cluster, upstream, "id")
+
+
 @known_issue("some of Debezium's messages look just like right ones")
 @pytest.mark.parametrize(
     "theirs, ours, value, settings",
     [
         ("int DEFAULT 7", "int", "NULL", WITHOUT_SCHEMAS),
-        ("bit(3)[]", "text[]", "'{101}'", {}),
         ("float8[]", "float8[]", large_array("random()"), WITHOUT_SCHEMAS | FLATTENED | {"headers": False}),
     ],
-    ids=["a default for NULL", "a column that is left out", "a flattened change of key"],
+    ids=["a default for NULL", "a flattened change of key"],
 )
 def test_a_value_that_no_message_shows_to_be_false_is_not_served(
     upstream, start, cluster, theirs, ours, value, settings

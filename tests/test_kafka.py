@@ -391,3 +391,10 @@ def test_options_that_are_refused(cluster):
         with refused(state, saying) as caught:
             cluster.sql(create.format(options))
         assert "hunter2" not in str(caught.value)
+
+
+def test_a_byte_order_mark_before_an_object_is_skipped(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY, n int) {mock.source('t', format='upsert-json')}")
+    mock.send("t", [(key.encode("utf-8-sig"), '{"n": 1}'.encode("utf-8-sig")) for key in ['{"id": "a"}', "b"]])
+    await_offsets(cluster, {"t/0": 1})
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [("a", 1), ("\ufeffb", 1)]

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, patiently, shows_bug, until
+from harness import known_issue, patiently, refused, shows_bug, until
 from harness.kafka import Topic
 from harness.releases import previous_release
 
@@ -62,6 +62,26 @@ def test_many_ignored_fields_fail_no_column_that_a_refresh_has_filled(launch, mo
     cluster.sql("ALTER TABLE t ADD n int", "REFRESH TABLE t")
     topic.send({"id": 2, "n": 2} | {f"other{it}": 0 for it in range(300)})
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [(1, 1), (2, 2)]
+
+
+def test_an_upgrade_while_the_brokers_are_down_withholds_only_the_added_columns(launch, mock):
+    with previous_release():
+        topic = Topic(cluster := launch(workers=1), mock)
+        topic.follow("id int")
+        topic.send({"id": 1})
+        cluster.sql("ALTER TABLE t ADD urgent int, ADD other int")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(urgent) FROM t")
+        cluster.kill()
+    for broker in 1, 2, 3:
+        mock.set_up(broker, False)
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
+    with refused("55000", "needs the brokers"):
+        cluster.sql("SELECT * FROM v")
+    assert cluster.sql("ALTER TABLE t SET (partial_columns = 'urgent')", "SELECT * FROM v") == [(0,)]
+    for broker in 1, 2, 3:
+        mock.set_up(broker, True)
+    assert verdict(cluster, "SELECT * FROM t") == [(1, None, None)]
 
 
 @known_issue("an added column's missing values go unnoticed if their messages expired before the upgrade")

@@ -50,8 +50,9 @@ class Compacted(Tansu):
         for message in messages:
             self.send("t", [message], **place)
 
-    def remove(self, offset):
-        batch = re.compile(re.escape(offset.to_bytes(8)) + rb"(?=\0\0..{5}\x02.{40}\0{3}\x01)", re.DOTALL)
+    def remove(self, *offsets):
+        starts = b"|".join(re.escape(offset.to_bytes(8)) for offset in offsets)
+        batch = re.compile(b"(?:" + starts + rb")(?=\0\0..{5}\x02.{40}\0{3}\x01)", re.DOTALL)
         self.front.change = lambda data: batch.sub(b"\xff" * 7 + b"\xf0", data)
 
 
@@ -128,13 +129,69 @@ def test_another_machines_clock_hides_no_lost_tombstone_in_a_quiet_topic(topic, 
     assert stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
 
 
-@known_issue("after a reboot, clocks that are all behind by the length of the outage hide it", strict=False)
-def test_clocks_that_are_all_behind_hide_no_lost_tombstone(topic, cluster, tmp_path):
-    cluster.restart("coordinator-0", other_clock(tmp_path / "leader.so", -12, has_moved=True))
-    patiently(cluster.sql, "FLUSH")
-    stops = stops_after_an_outage(topic, cluster, tmp_path, 8000, -10, has_moved=True)
+def reboot_with_slow_clocks(cluster, tmp_path):
+    """Starts a cluster that was killed, as on machines whose clocks have missed an outage of any length."""
+    cluster.environment |= other_clock(tmp_path / "clock.so", 0, has_moved=True)
+    cluster.start()
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("partitioning", ["any", "fixed"])
+def test_clocks_that_are_all_behind_hide_no_lost_tombstone(topic, cluster, tmp_path, partitioning, is_deleted):
+    """Compaction removes a key's earlier messages before its tombstone."""
+    topic.create()
+    topic.send_each(("a", {}))
+    source = topic.source("t", format="upsert-json", key_partitioning=partitioning)
+    cluster.sql(f"CREATE TABLE t (n int, id text PRIMARY KEY) {source}")
+    cluster.kill()
+    topic.send_each(("a", None), ("b" if is_deleted else "a", {}))
+    topic.remove(0, 1)
+    reboot_with_slow_clocks(cluster, tmp_path)
+    assert has_stopped(cluster) == is_deleted
+    if is_deleted:
+        cluster.sql("REFRESH TABLE t")
+    assert cluster.sql("SELECT id FROM t") == [("b" if is_deleted else "a",)]
+
+
+@known_issue("in an attached table, clocks that are all behind by the length of an outage hide a lost tombstone")
+def test_clocks_that_are_all_behind_hide_no_lost_tombstone_from_an_attached_table(topic, cluster, tmp_path):
+    topic.create()
+    topic.send_each(("other", {}))
+    attach(cluster, topic)
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    topic.send_each(("deleted", None), ("kept", {}))
+    topic.remove(1)
+    reboot_with_slow_clocks(cluster, tmp_path)
+    stops = has_stopped(cluster)
     with shows_bug():
         assert stops
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_restored_topic_is_noticed_although_compaction_has_removed_the_last_message(topic, cluster, is_restored):
+    """The relay gives the new topic the id of the old one."""
+    topic.create()
+    topic.send_each(("a", {}), ("b", {}))
+    cluster.sql(f"CREATE TABLE t (id text PRIMARY KEY) {topic.source('t', format='upsert-json')}")
+    cluster.kill()
+    first_id = topic.id("t")
+    if is_restored:
+        topic.delete("t")
+        topic.create()
+        topic.send_each(("other", {}), ("b", {}))
+    topic.send_each(("b", {}))
+    topic.remove(1)
+    id, compact = topic.id("t"), topic.front.change
+    swap = {id: first_id, first_id: id}
+    ids = re.compile(b"|".join(map(re.escape, swap)))
+    topic.front.change = lambda data: ids.sub(lambda found: swap[found[0]], compact(data))
+    cluster.start()
+    if is_restored:
+        assert "no longer has the message that was read" in patiently(await_state, cluster, "stopped")
+        cluster.sql("REFRESH TABLE t")
+    await_offsets(cluster, {"t/0": 2})
+    assert {id for [id] in cluster.sql("SELECT id FROM t")} == {"other" if is_restored else "a", "b"}
 
 
 def test_a_partition_that_was_empty_before_an_outage_may_have_lost_another_ones_deletion(topic, cluster):
@@ -203,13 +260,10 @@ def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topi
     events, source = Debezium(n=INT, tags={"type": "array", "items": TEXT}), topic.source("t", format="debezium-json")
     topic.create()
     topic.send_each(events.at(1).insert(id=1, n=1, tags=stored))
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
-    cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
-    await_offsets(cluster, {"t/0": 0})
-    cluster.kill()
     topic.send_each(*(events.at(n).update(id=1, n=n, tags=None) for n in (2, 3)))
     topic.remove(1)
-    cluster.start()
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
+    cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
     await_offsets(cluster, {"t/0": 2})
     if stored:
         with refused("22000", "behind a gap"):
@@ -218,17 +272,32 @@ def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topi
         assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
 
 
-@known_issue("an inet[] whose only large value was compacted away looks like a NULL text[]")
-def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic, cluster):
+@pytest.mark.parametrize("id, type", [(1, "text[]"), (1, "jsonb"), (2, "text[]")])
+def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic, cluster, id, type):
     events = Debezium(a={"type": "array", "items": TEXT})
     topic.create()
     topic.send_each(events.at(1).insert(id=1, a=None))
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {topic.source('t', format='debezium-json')}")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a {type}) {topic.source('t', format='debezium-json')}")
     cluster.kill()
-    topic.send_each(events.at(2).update(id=1, a=["10.0.0.1"] * 2000), events.at(3).update(id=1, a=None))
+    topic.send_each(events.at(2).update(id=id, a=["10.0.0.1"] * 2000), events.at(3).update(id=id, a=None))
     topic.remove(1)
     cluster.start()
     await_offsets(cluster, {"t/0": 2})
+    with refused("22000", "text_arrays"):
+        cluster.sql("ALTER TABLE t SET (time_unit = 'ms')", "SELECT * FROM t")
+    declaration = "text_arrays = 'a'" if type == "text[]" else "replica_identity = 'full'"
+    cluster.sql(f"ALTER TABLE t SET ({declaration})")
+    assert cluster.sql("SELECT a FROM t") == [(None,)] * id
+
+
+@known_issue("an array whose only large value was compacted away before its table was created looks like a NULL")
+def test_an_array_whose_only_large_value_no_table_could_read_does_not_turn_null(topic, cluster):
+    events = Debezium(a={"type": "array", "items": TEXT})
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, a=["10.0.0.1"] * 2000), events.at(2).update(id=1, a=None))
+    topic.remove(0)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {topic.source('t', format='debezium-json')}")
+    await_offsets(cluster, {"t/0": 1})
     with shows_bug():
         assert cluster.sql("SELECT reason FROM t_rejected")
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import known_issue, patiently, refused, shows_bug, until
+from harness import patiently, refused, until
 from harness.clocks import wrong_clock
 from harness.kafka import Tansu
 from harness.limited_broker import LimitedBroker
@@ -114,13 +114,15 @@ def test_a_sink_is_down_while_two_rows_spell_one_key_differently(stack, mock, la
     assert cluster.sql("SELECT id FROM copy") == [(2,)]
 
 
-@known_issue("a Kafka sink can't be created again once its schema has another name")
 def test_a_sink_can_be_created_again_after_its_schema_was_renamed(stack, mock, launch):
     cluster = launch(workers=1)
     mock.create("out", 2)
     cluster.sql("CREATE SCHEMA next", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     cluster.sql(sink(mock, "t", name="next.s"))
-    stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
+    topic = stack.enter_context(Readback(mock, "out"))
+    topic.await_rows([(1,)])
     cluster.sql("ALTER SCHEMA next RENAME TO live", "DROP SINK live.s")
-    with shows_bug("22023"):
-        cluster.sql(sink(mock, "t", name="live.s"))
+    with refused("22023", 'a sink named "next.s"'):
+        cluster.sql(sink(mock, "t", name="live.other"))
+    cluster.sql(sink(mock, "t", name="live.s"), "UPDATE t SET id = 2")
+    topic.await_rows([(2,)])

@@ -280,3 +280,18 @@ def test_what_create_sink_refuses(mock, stack, small):
         small.sql("ALTER SINK s SET (primary_key = 'v')")
     with refused("22023", 'messages of a sink named "s"'):
         small.sql("DROP SINK s", sink(mock, "t", name="other"))
+
+
+@pytest.mark.parametrize("format", ["json", "avro"])
+def test_jsons_null_is_not_read_back_as_sqls(stack, mock, launch, format):
+    options = {"format": f"upsert-{format}"}
+    if format == "avro":
+        options["schema_registry"] = stack.enter_context(Registry()).url
+    cluster, columns = launch(workers=1), "(id int PRIMARY KEY, a jsonb[], j json, b jsonb)"
+    mock.create("out", 1)
+    cluster.sql(f"CREATE TABLE t {columns}", "INSERT INTO t VALUES (1)", sink(mock, "t", **options))
+    cluster.sql(f"CREATE TABLE back {columns} {mock.source('out', **options)}")
+    query = "SELECT a::text, j::text, b::text FROM "
+    for null in "'null'", "NULL":
+        cluster.sql(f"""UPDATE t SET a = ARRAY[{null}, NULL, '"null"', '[null]']::jsonb[], j = {null}, b = {null}""")
+        until(lambda: cluster.sql(query + "back") == cluster.sql(query + "t"), f"{null} has come back")

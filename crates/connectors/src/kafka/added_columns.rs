@@ -7,28 +7,18 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
-use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::Result;
-use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::expr::Selection;
+use seamline_core::cluster::Snapshot;
 use seamline_core::unread_fields::UnreadFields;
-use seamline_core::write::RowSizes;
 use seamline_sql::Target;
-use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
 
-use super::decode::{Decoded, Decoder};
-use super::format::History;
+use super::decode::Decoded;
 use super::history_token::LastReads;
-use super::message::Message;
+use super::reread::Reread;
 use super::row_key::row_keys;
 use super::settings::Settings;
 use super::sink::ledger::{Entry, Hash, Ledger, hash};
-use super::sink::topic::{Found, Ranges, Topic};
-use super::thread;
-
-/// The bytes of messages that are decoded at once.
-const BATCH_BYTES: usize = 1 << 20;
+use super::sink::topic::Ranges;
 
 /// One column of the rows that have one key.
 #[derive(Default)]
@@ -51,19 +41,15 @@ pub async fn find_unread(
     settings: &Settings,
     offsets: &LastReads,
 ) -> Result<UnreadFields> {
-    let start = |partition| settings.start.as_ref().and_then(|it| it.offsets.get(partition)).copied().unwrap_or(0);
-    let mut ranges = Ranges::from_iter(offsets.iter().map(|(partition, it)| (*partition, start(partition)..it.next())));
-    let (runtime, stopped, settings) = (Handle::current(), CancellationToken::new(), settings.clone());
-    let _stop = stopped.clone().drop_guard();
-    let compare = move |topic: &mut Topic| {
-        topic.is_busy = true;
-        for (partition, first) in topic.brokers.bounds()?.starts {
+    let mut ranges = Ranges::from_iter(offsets.iter().map(|(&at, read)| (at, settings.start_offset(at)..read.next())));
+    let compare = move |both: &Reread| {
+        for (partition, first) in both.topic.brokers.bounds()?.starts {
             ranges.entry(partition).and_modify(|range| range.start = range.start.max(first));
         }
-        let (mut ledger, mut unread, columns) = (Ledger::new(), UnreadFields::default(), &target.relation.columns);
+        let (mut ledger, mut unread, columns) = (Ledger::new(), UnreadFields::default(), &both.target.relation.columns);
         loop {
-            count_messages(topic, &ranges, &target, &mut ledger)?;
-            runtime.block_on(count_rows(&*snapshot, &target, &mut ledger))?;
+            count_messages(both, &ranges, &mut ledger)?;
+            count_rows(both, &mut ledger)?;
             for column in ledger.entries.values().filter(|it| it.surplus > 0).filter_map(|it| it.null_in) {
                 unread.insert(&columns[column].name, column, columns.len());
             }
@@ -72,13 +58,12 @@ pub async fn find_unread(
             }
         }
     };
-    thread::spawn(move || Topic::new(settings, stopped), compare)?.await
+    Reread::run(snapshot, target, settings, compare).await
 }
 
-fn count_messages(topic: &Topic, ranges: &Ranges, target: &Target, ledger: &mut Ledger<Tally>) -> Result<()> {
-    let mut decoder = Decoder::new(target.clone(), &topic.brokers.settings, History::default(), RowSizes::default())?;
+fn count_messages(both @ Reread { target, .. }: &Reread, ranges: &Ranges, ledger: &mut Ledger<Tally>) -> Result<()> {
     let may_move = target.relation.merges_partitions() && ranges.len() > 1;
-    let mut count = |Decoded { replay, stamps, .. }| {
+    let count = |Decoded { replay, stamps, .. }| {
         each_cell(target, &replay.put.rows, |cell, row, column| {
             let has_value =
                 replay.put.rows.column(column).is_valid(row) || replay.unchanged.binary_search(&(row, column)).is_ok();
@@ -94,26 +79,17 @@ fn count_messages(topic: &Topic, ranges: &Ranges, target: &Target, ledger: &mut 
             }
         })
     };
-    topic.read(ranges, |Found { partition, offset, timestamp_ms, key, value, .. }| {
-        if offset < ranges[&partition].end {
-            decoder.take(Message { partition, offset, timestamp_ms, key, value, ..Message::default() });
-        }
-        if decoder.bytes() < BATCH_BYTES { Ok(()) } else { count(decoder.finish()?) }
-    })?;
-    count(decoder.finish()?)
+    both.messages(ranges, |found| found.offset < ranges[&found.partition].end, count).map(drop)
 }
 
-async fn count_rows(snapshot: &dyn Snapshot, target: &Target, ledger: &mut Ledger<Tally>) -> Result<()> {
-    let read = Read { relation: target.table, selection: Selection::default(), columns: target.columns.clone() };
-    let mut batches = stream::iter(snapshot.read_unchecked(read).await?).flatten();
-    while let Some(rows) = batches.try_next().await? {
+fn count_rows(both @ Reread { target, .. }: &Reread, ledger: &mut Ledger<Tally>) -> Result<()> {
+    both.rows(&target.columns, |rows| {
         each_cell(target, &rows, |cell, row, column| match ledger.entries.get_mut(&cell) {
             Some(tally) if rows.column(column).is_null(row) => tally.null_in = Some(column),
             Some(tally) => tally.surplus -= 1,
             None => {}
-        })?;
-    }
-    Ok(())
+        })
+    })
 }
 
 /// Visits each unchecked column of each row, with the hash that its [`Tally`] goes by.

@@ -21,14 +21,14 @@ use tokio::sync::mpsc;
 
 use super::brokers::{Brokers, Client, Offsets, Survey, TIMEOUT, connect};
 use super::decode::{Decoded, Decoder};
-use super::format::Recheck;
+use super::format::{Recheck, UsedSchema};
 use super::history_token::{self, LastReads, Mismatch};
 use super::moment::Moment;
 use super::progress::{Ends, Progress};
 use super::reader::{Reader, Round};
 use super::share::{self, Share};
 use super::stop;
-use crate::job::{DOWN, panicked};
+use crate::job::{DOWN, RETRY_AFTER, panicked};
 
 /// Those that come while the brokers are asked for the id share the next question.
 const UNCONFIRMED_BATCHES: usize = 4;
@@ -222,9 +222,7 @@ impl Watcher<'_> {
     fn pass_on(&mut self, batches: Vec<(Decoded, LastReads)>) -> Result<()> {
         self.confirm(self.brokers.id(self.broker)?)?;
         let schemas = batches.iter().flat_map(|(decoded, _)| &decoded.schemas).collect();
-        if self.recheck.finds_change(&self.brokers.settings.serialization, schemas)? {
-            return Err(DOWN.error("the schema registry has given an id to another schema"));
-        }
+        self.confirm_schemas(schemas)?;
         if !self.has_id() {
             let mut before = LastReads::new();
             for (&partition, position) in batches.iter().flat_map(|(_, offsets)| offsets) {
@@ -242,6 +240,19 @@ impl Watcher<'_> {
         Ok(())
     }
 
+    /// Waits for the registry's word that the ids still stand for these schemas. Producers may reach it while this worker can't.
+    fn confirm_schemas(&mut self, used: BTreeSet<&UsedSchema>) -> Result<()> {
+        loop {
+            match self.recheck.finds_change(&self.brokers.settings.serialization, &used) {
+                Ok(false) => return Ok(()),
+                Ok(true) => return Err(DOWN.error("the schema registry has given an id to another schema")),
+                Err(outage) if self.events.is_closed() => return Err(outage),
+                Err(outage) => self.send(ConsumerEvent::Trouble(Some(outage))),
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
     /// See [`history_token::check`]. It makes the client for that if there is none.
     fn check_history_tokens(&mut self, doubted: &mut LastReads) -> Result<()> {
         if doubted.is_empty() {
@@ -253,7 +264,7 @@ impl Watcher<'_> {
             Some(client) => client,
             none => none.insert(connect(settings.client(share::MIN_FETCH_BYTES))?),
         };
-        let checked = history_token::check(client, &settings.topic, doubted, needs_message, TIMEOUT);
+        let checked = history_token::check(client, settings, doubted, needs_message, TIMEOUT);
         match checked.map_err(|error| self.brokers.down(error))? {
             None => Ok(()),
             Some((partition, last, Mismatch::Differs)) => Err(stop::other_history(&settings.producer(partition), last)),

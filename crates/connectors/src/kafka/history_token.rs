@@ -4,9 +4,11 @@
 //!
 //! A topic's id doesn't show that its broker was restored from a snapshot, or lost the end of a log, and old brokers have no
 //! ids. So each offset has a digest of its message, which is fetched again. One that retention or compaction has removed
-//! shows nothing either way, and then only a [`LeaderEpoch`] that has gone back can.
+//! shows nothing either way. Another history then shows by a message before the offset that is newer than all that were read,
+//! or by a [`LeaderEpoch`] that has gone back.
 
 use std::collections::BTreeMap;
+use std::iter::from_fn;
 use std::time::{Duration, Instant};
 
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
@@ -20,7 +22,9 @@ use serde::{Deserialize, Serialize};
 use super::format::History;
 use super::message::Message;
 use super::moment::{Moment, Uptime};
+use super::native::is_marker;
 use super::packed::{Packed, Unpacked};
+use super::settings::Settings;
 
 /// The number of a partition's leader, which rises with each election, and the offset of a message that it has written.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,10 +60,12 @@ pub struct LastRead {
     /// Its last gap, until the messages which that makes suspect have been read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,
+    /// Whether it has passed a gap that only wall clocks have dated, and hasn't been [audited](super::audit) at its end since.
+    pub has_unproven_gap: bool,
     /// How far it had come from each of the table's [earlier starts](super::settings::Settings::earlier_starts).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub earlier_ends: Vec<u64>,
-    /// For an attached table, where the partition ended when it was first read.
+    /// Where the partition ended when it was first read.
     pub backlog_end: u64,
     /// The highest timestamp of the messages that have been taken, in milliseconds since 1970.
     pub max_timestamp_ms: Option<i64>,
@@ -88,6 +94,11 @@ impl LastRead {
 
     pub fn complete_at(&self) -> Option<Moment> {
         Some(Moment { wall_ms: self.complete_at_ms?, uptime: self.complete_at_uptime })
+    }
+
+    /// Whether it was last read to its end on this machine, since that has booted.
+    pub fn was_complete_here(&self, now: Moment) -> bool {
+        self.complete_at().and_then(|then| now.since(then)).is_some()
     }
 
     pub fn set_complete_at(&mut self, at: Moment) {
@@ -125,29 +136,31 @@ pub enum Mismatch {
     Deleted,
 }
 
-/// The digest of the message at this offset, if that is the one that was fetched, or is packed in it.
-fn digest_at(offset: u64, fetched: &BorrowedMessage) -> Option<u32> {
-    let Some(mut packed) = Packed::behind(fetched) else {
-        let is_there = fetched.offset() as u64 == offset;
-        return is_there.then(|| Message::of(fetched).digest);
-    };
-    match packed.next(offset) {
-        Ok(Some(Unpacked::Message(message))) if message.offset() as u64 == offset => Some(Message::of(&message).digest),
-        _ => None,
+/// Looks at the first message from this offset on, if that is the one that was fetched, or is packed in it.
+fn look_at<T>(from: u64, fetched: &BorrowedMessage, look: impl FnOnce(Message) -> Option<T>) -> Option<T> {
+    match Packed::behind(fetched).map(|mut packed| packed.next(from)) {
+        None => look(Message::of(fetched)),
+        Some(Ok(Some(Unpacked::Message(message)))) => look(Message::of(&message)),
+        Some(_) => None,
     }
+}
+
+/// The digest of the message at this offset, if that has been fetched.
+fn digest_at(offset: u64, fetched: &BorrowedMessage) -> Option<u32> {
+    look_at(offset, fetched, |message| (message.offset == offset).then_some(message.digest))
 }
 
 /// Takes out of `doubted` the partitions that pass within this time, and returns one that fails, with its last offset. One whose
 /// message has been deleted passes, unless it `needs_message`. The `client` is for nothing else.
 pub fn check(
     client: &BaseConsumer<impl ConsumerContext>,
-    topic: &str,
+    settings: &Settings,
     doubted: &mut LastReads,
     needs_message: bool,
     timeout: Duration,
 ) -> KafkaResult<Option<(i32, u64, Mismatch)>> {
-    let deadline = Instant::now() + timeout;
-    let mut list = TopicPartitionList::new();
+    let (topic, deadline) = (&settings.topic, Instant::now() + timeout);
+    let (mut list, mut unproven) = (TopicPartitionList::new(), LastReads::new());
     for (&partition, position) in &*doubted {
         list.add_partition_offset(topic, partition, rdkafka::Offset::Offset(position.last as i64))?;
     }
@@ -164,7 +177,8 @@ pub fn check(
                         return Ok(Some((partition, position.last, Mismatch::Differs)));
                     }
                     (Some(_), None) if needs_message => return Ok(Some((partition, position.last, Mismatch::Deleted))),
-                    _ => {}
+                    (Some(_), Some(_)) => {}
+                    _ => drop(unproven.insert(partition, position)),
                 }
                 let mut passed = TopicPartitionList::new();
                 passed.add_partition(topic, partition);
@@ -185,9 +199,50 @@ pub fn check(
                 if needs_message && digest.is_some() {
                     return Ok(Some((partition, last, Mismatch::Deleted)));
                 }
-                doubted.remove(&partition);
+                unproven.extend(doubted.remove_entry(&partition).filter(|_| (low as u64) < last));
             }
         }
     }
-    client.unassign().map(|()| None)
+    let found = find_newer_message(client, settings, &unproven, timeout)?;
+    client.unassign().map(|()| found.map(|partition| (partition, unproven[&partition].last, Mismatch::Differs)))
+}
+
+/// A partition that has a message among the offsets that were read, which is newer than any that was. The brokers' index of times
+/// finds the first such record. It is then fetched, as it may be a marker, or part of an aborted transaction.
+fn find_newer_message(
+    client: &BaseConsumer<impl ConsumerContext>,
+    settings: &Settings,
+    reads: &LastReads,
+    timeout: Duration,
+) -> KafkaResult<Option<i32>> {
+    let (mut times, mut suspects) = (TopicPartitionList::new(), Vec::new());
+    for (&partition, read) in reads.iter().filter(|(_, it)| it.earlier_ends.len() >= settings.earlier_starts.len()) {
+        let Some(newest_ms) = read.max_timestamp_ms.filter(|ms| *ms >= 0) else { continue };
+        times.add_partition_offset(&settings.topic, partition, rdkafka::Offset::Offset(newest_ms.saturating_add(1)))?;
+    }
+    if times.count() == 0 {
+        return Ok(None);
+    }
+    for found in client.offsets_for_times(times, timeout)?.elements() {
+        let (partition, rdkafka::Offset::Offset(offset)) = (found.partition(), found.offset()) else { continue };
+        let was_read = (settings.start_offset(partition)..reads[&partition].last).contains(&(offset as u64));
+        suspects.extend(was_read.then_some((partition, offset)));
+    }
+    for (partition, offset) in suspects {
+        let (mut list, read) = (TopicPartitionList::new(), &reads[&partition]);
+        list.add_partition_offset(&settings.topic, partition, rdkafka::Offset::Offset(offset))?;
+        client.assign(&list)?;
+        // The first release noted no timestamps, and may have read one that was dated ahead.
+        let is_newer = |ms| read.max_timestamp_ms < ms && ms <= Some(Moment::now().wall_ms);
+        let deadline = Instant::now() + timeout;
+        let mut polls = from_fn(|| Some(client.poll(deadline.checked_duration_since(Instant::now())?))).flatten();
+        if let Ok(fetched) = polls.next().ok_or(KafkaError::MessageConsumption(Code::OperationTimedOut))?
+            && !is_marker(&fetched)
+            && look_at(offset as u64, &fetched, |it| Some(it.offset < read.last && is_newer(it.timestamp_ms)))
+                == Some(true)
+        {
+            return Ok(Some(partition));
+        }
+    }
+    Ok(None)
 }

@@ -12,6 +12,7 @@
 //! another topic or another history under its offsets ([`history_token`]).
 
 mod added_columns;
+mod audit;
 mod brokers;
 mod consumer;
 mod decode;
@@ -33,6 +34,7 @@ mod reader;
 mod registry;
 mod reject;
 mod rejects;
+mod reread;
 mod row_key;
 mod session;
 mod settings;

@@ -19,7 +19,7 @@ use super::share::max_message_bytes;
 
 const MAX_RATIO: usize = 32;
 const MAX_WHOLE_BYTES: usize = 1 << 20;
-/// For what can only be unpacked whole: the formats before Kafka 0.11, and zstd at its three highest levels.
+/// For the formats before Kafka 0.11, which can only be unpacked whole. zstd may keep as much of what it has unpacked, on any worker.
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
 /// The key of every stand-in. No producer can know it.
@@ -57,8 +57,11 @@ pub fn stand_in(codec: Codec, packed: &[u8]) -> io::Result<Option<Vec<u8>>> {
     if codec.fits(packed, MAX_WHOLE_BYTES.min(packed.len() * MAX_RATIO))? {
         return Ok(None);
     }
-    let last = match last_offset_delta(codec, packed) {
+    let max_window = MAX_WINDOW_BYTES.max(max_message_bytes());
+    let last = match last_offset_delta(codec, packed, Some(max_window)) {
         Err(_) if codec.fits(packed, MAX_WINDOW_BYTES)? => return Ok(None),
+        // A window takes memory only as far as it is filled.
+        Err(_) if codec.fits(packed, max_window)? => last_offset_delta(codec, packed, None)?,
         last => last?,
     };
     let value = [&[codec as u8][..], &last.to_be_bytes(), packed].concat();
@@ -75,8 +78,8 @@ pub fn stand_in(codec: Codec, packed: &[u8]) -> io::Result<Option<Vec<u8>>> {
     Ok(Some([framed, record].concat()))
 }
 
-fn last_offset_delta(codec: Codec, packed: &[u8]) -> io::Result<u32> {
-    let (mut records, mut last) = (Records::new(codec, packed)?, 0);
+fn last_offset_delta(codec: Codec, packed: &[u8], max_window: Option<usize>) -> io::Result<u32> {
+    let (mut records, mut last) = (Records::new(codec, packed, max_window)?, 0);
     while let Some(head) = records.next()? {
         last = head.offset_delta;
     }
@@ -108,7 +111,7 @@ impl Packed {
         let codec = [Codec::Gzip, Codec::Lz4, Codec::Zstd][usize::from(codec)];
         Some(Self {
             partition: message.partition(),
-            records: Records::new(codec, Box::<[u8]>::from(packed)).expect("it has been unpacked before"),
+            records: Records::new(codec, Box::<[u8]>::from(packed), None).expect("it has been unpacked before"),
             base_offset: (message.offset() as u64).wrapping_sub(u32::from_be_bytes(*last).into()),
             base_time: message.timestamp(),
         })
@@ -154,8 +157,8 @@ struct Head {
 }
 
 impl<'a> Records<'a> {
-    fn new(codec: Codec, packed: impl AsRef<[u8]> + 'a) -> io::Result<Self> {
-        Ok(Self { rest: BufReader::new(codec.unpack(packed, Some(MAX_WINDOW_BYTES))?).take(0) })
+    fn new(codec: Codec, packed: impl AsRef<[u8]> + 'a, max_window: Option<usize>) -> io::Result<Self> {
+        Ok(Self { rest: BufReader::new(codec.unpack(packed, max_window)?).take(0) })
     }
 
     fn next(&mut self) -> io::Result<Option<Head>> {
@@ -202,4 +205,25 @@ fn put_varint(to: &mut Vec<u8>, number: u64) {
         bits >>= 7;
     }
     to.push(bits as u8);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_with_zstds_widest_window_is_read_if_it_fits_the_memory() {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(27).unwrap();
+        for offset_delta in 0..20 {
+            let mut record = Vec::new();
+            put_varint(&mut record, 3 + (1 << 20));
+            record.extend([0, 0, offset_delta << 1]);
+            encoder.write_all(&[record, vec![0; 1 << 20]].concat()).unwrap();
+        }
+        assert!(max_message_bytes() > 21 << 20);
+        assert!(stand_in(Codec::Zstd, &encoder.finish().unwrap()).unwrap().is_some());
+    }
 }

@@ -149,7 +149,12 @@ impl<'a> Progress<'a> {
 
     /// Whether a partition's last message was there when the topic was attached.
     pub fn is_in_backlog(&self, partition: i32) -> bool {
-        self.read.get(&partition).is_some_and(|read| read.last < read.backlog_end)
+        self.is_attached && self.read.get(&partition).is_some_and(|read| read.last < read.backlog_end)
+    }
+
+    /// Whether that message is behind a gap whose messages were sent while the table was following the topic.
+    pub fn has_missed_messages(&self, partition: i32) -> bool {
+        self.gap_before(partition).is_some_and(|end| end > self.read[&partition].backlog_end)
     }
 
     /// Takes note that a fetch has found no more messages. Compaction may have removed the last ones.
@@ -192,7 +197,7 @@ impl<'a> Progress<'a> {
                 self.goals.insert(partition, (end, at));
             } else if let Some(read) = self.read.get_mut(&partition) {
                 let period = |ms| ms / COMMIT_IDLE_EVERY_MS;
-                if read.complete_at_ms.map(period) != Some(period(at.wall_ms)) {
+                if read.has_unproven_gap || read.complete_at_ms.map(period) != Some(period(at.wall_ms)) {
                     self.moved.insert(partition);
                 }
                 read.set_complete_at(at);
@@ -201,7 +206,12 @@ impl<'a> Progress<'a> {
             }
         }
         self.bound_gaps();
-        take(&mut self.moved).into_iter().map(|partition| (partition, self.read[&partition].clone())).collect()
+        let moved = take(&mut self.moved).into_iter().map(|partition| (partition, self.read[&partition].clone()));
+        let moved = LastReads::from_iter(moved);
+        for (_, read) in self.read.iter_mut().filter(|(at, read)| read.has_unproven_gap && moved.contains_key(at)) {
+            read.has_unproven_gap = !read.was_complete_here(Moment::now());
+        }
+        moved
     }
 
     /// Finds out how far the messages behind new gaps are suspect, and forgets the gaps that have none left. While the brokers
@@ -248,6 +258,9 @@ impl<'a> Progress<'a> {
             }
             let until = now + Duration::from_millis(kept_ms.min(CHECK_TOMBSTONES_EVERY_MS) as u64);
             self.keeps_tombstones_until.insert(partition, until);
+            // An audit can't judge a table that may rightly have rows without messages.
+            let (can_audit, read) = (!self.is_attached && !settings.is_partial, self.entry(partition, end - 1));
+            read.has_unproven_gap |= can_audit && !read.was_complete_here(Moment::now());
         }
         self.pass_gap(partition, end);
         Ok(())
@@ -277,7 +290,7 @@ impl<'a> Progress<'a> {
         self.moved.insert(partition);
         let complete_at = self.complete_at(partition);
         self.read.entry(partition).or_insert_with(|| {
-            let backlog_end = self.first_ends.get(&partition).copied().filter(|_| self.is_attached).unwrap_or(0);
+            let backlog_end = self.first_ends.get(&partition).copied().unwrap_or(0);
             let mut earlier_ends = self.earlier_ends.remove(&partition).unwrap_or_default();
             earlier_ends.resize(self.brokers.settings.earlier_starts.len(), 0);
             let mut read = LastRead { last, backlog_end, earlier_ends, ..LastRead::default() };

@@ -33,12 +33,13 @@ use super::moment::Moment;
 use super::registry::OUTAGE;
 use super::reject::{Reject, RejectsTable};
 use super::rejects::{Rejects, Retried};
+use super::reread::Reread;
 use super::settings::{Settings, partition_of};
 use super::share::Share;
 use super::stamps::Stamps;
 use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
-use super::{added_columns, thread};
+use super::{added_columns, audit, thread};
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
 /// How often a table that is being copied is compared with its topic's ends.
@@ -153,6 +154,7 @@ impl Session<'_> {
         let (mut found_ends, mut topic_id, mut unacknowledged) = (Some(found_ends), None, FuturesOrdered::new());
         let (mut lag, mut has_ends) = (LagMeter::default(), false);
         lag.commit(&offsets);
+        let mut audits = audit::Schedule::new(&offsets, self.relation.is_ready());
         let write = async {
             // The next session leaves out the rejects that users have deleted, and stops the table if the rest are too many.
             while !rejects.is_too_large() {
@@ -188,6 +190,9 @@ impl Session<'_> {
                         return pending().await;
                     }
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
+                        if audits.is_due(&mut offsets) {
+                            Reread::run(job.settled().await?, self.target(), &self.settings, audit::run).await?;
+                        }
                         offsets.values_mut().for_each(|read| read.topic_id.clone_from(&topic_id));
                         self.note_unread_fields(&decoded.unread_fields).await?;
                         let writes = rejects.writes(job, *decoded, &Retried::new()).await;
@@ -217,7 +222,7 @@ impl Session<'_> {
     /// How far the leader's wall clock is ahead of this worker's, if a gap's age may have to be told by wall clocks.
     async fn clock_lag_ms(&self, offsets: &LastReads) -> Result<i64> {
         let now = Moment::now();
-        let is_from_elsewhere = |read: &LastRead| read.complete_at().and_then(|then| now.since(then)).is_none();
+        let is_from_elsewhere = |read: &LastRead| !read.was_complete_here(now);
         let is_just_attached = offsets.is_empty() && self.source.attached.is_some();
         if !(self.settings.has_deletions() && (is_just_attached || offsets.values().any(is_from_elsewhere))) {
             return Ok(0);
@@ -453,6 +458,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
             value: message.as_deref(),
             mark,
             gap,
+            follows_missed: gap.is_some(),
             ..Message::default()
         });
     }

@@ -179,6 +179,11 @@ impl Settings {
         self.loss_accepted_at_ms = chrono::Utc::now().timestamp_millis();
     }
 
+    /// The first offset of a partition that `start_at` asks for.
+    pub fn start_offset(&self, partition: i32) -> u64 {
+        self.start.as_ref().and_then(|start| start.offsets.get(&partition)).copied().unwrap_or(0)
+    }
+
     /// Whether a message can delete a row.
     pub fn has_deletions(&self) -> bool {
         self.format != Format::Plain

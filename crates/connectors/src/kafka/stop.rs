@@ -62,6 +62,13 @@ pub fn compacted_unread(producer: &str, gone: Range<u64>, retention_ms: i64) -> 
     ))
 }
 
+pub fn lost_tombstones(topic: &str) -> Error {
+    STOP.error(format!(
+        "topic \"{topic}\" has no message for some of the table's rows, so compaction may have removed deletions. \
+         Check the machines' clocks. {READ_AGAIN}. {ACCEPT_LOSS}"
+    ))
+}
+
 pub fn too_many_rejects() -> Error {
     STOP.error(
         "it has more rejects than this worker's --memory can keep track of. Correct the options that they name with \

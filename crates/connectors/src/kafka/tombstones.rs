@@ -1,7 +1,8 @@
 //! Whether compaction can have removed a tombstone that a table has yet to read.
 //!
 //! Kafka keeps a tombstone for `delete.retention.ms`. So none is gone if all unread messages are younger than that, and one counts
-//! as gone unless they are shown to be. See journal/kafka-gaps.md.
+//! as gone unless they are shown to be. Where only wall clocks show that, an [audit](super::audit) has the last word.
+//! See journal/kafka-gaps.md.
 
 use seamline_core::Result;
 

@@ -91,7 +91,10 @@ impl Relation {
         }
         let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
         let refresh = match source.attached {
-            _ if is_unchecked => " It is being compared with the topic, once after the upgrade: try again.",
+            _ if is_unchecked => {
+                " It is being compared with the topic, once after the upgrade, which needs the brokers: see \
+                 seamline.sources, and try again."
+            }
             None => " REFRESH TABLE fills it in.",
             Some(_) => "",
         };

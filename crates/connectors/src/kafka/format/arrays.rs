@@ -101,7 +101,11 @@ impl ArrayHistory {
 
     /// Whether the table may have such an array, although none has been seen.
     pub fn may_have_missed(&self, column: usize) -> bool {
-        !self.has_seen_all_rows && !self.with_placeholder.contains(&column)
+        !self.has_seen_all_rows && !self.has_placeholder(column)
+    }
+
+    pub fn has_placeholder(&self, column: usize) -> bool {
+        self.with_placeholder.contains(&column)
     }
 
     /// The columns that [may be omitted](Self::may_be_omitted).

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use seamline_core::catalog::Relation;
 use seamline_sql::Type;
 
 use super::arrays::LatestHalves;
@@ -10,7 +11,8 @@ use super::history::History;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{
-    NullArrays, check_whole, moved_null_array, null_array, omission, stored_in_doubt, stored_null_array, upsert,
+    NullArrays, check_whole, left_out, moved_null_array, null_array, omission, stored_in_doubt, stored_null_array,
+    upsert,
 };
 use crate::rows::{Rows, shortened};
 
@@ -94,12 +96,22 @@ pub struct Events {
     halves: BTreeMap<Position, Half>,
     /// The latest that `halves` lacks, as they came before a restart or have been evicted.
     forgotten: LatestHalves,
+    /// When it began to read, in milliseconds since 1970.
+    began_ms: u64,
 }
 
 impl Events {
     pub fn new(history: History, has_all_partitions: bool, skips_rejects: bool) -> Self {
-        let forgotten = history.arrays.halves;
-        Self { history, has_all_partitions, skips_rejects, last_deletion: None, halves: BTreeMap::new(), forgotten }
+        let (forgotten, began_ms) = (history.arrays.halves, chrono::Utc::now().timestamp_millis() as u64);
+        Self {
+            history,
+            has_all_partitions,
+            skips_rejects,
+            last_deletion: None,
+            halves: BTreeMap::new(),
+            forgotten,
+            began_ms,
+        }
     }
 
     /// Whether the last of `rows` is a deletion that an insertion may yet take values from.
@@ -147,7 +159,7 @@ impl Events {
         self.history.record(position);
         let null_arrays = match (event.op, &event.before, &event.after) {
             ("c" | "r" | "u", before, Some(after)) => {
-                self.check_columns(after, event.position)?;
+                self.check_columns(&rows.target().relation, after, event.position)?;
                 event.check_key_of(after)?;
                 match (event.op, deletion) {
                     ("u", _) => update(before.as_ref(), after, rows)?,
@@ -324,19 +336,25 @@ impl Events {
 
     /// Fails if `after` lacks a column that an earlier event had. Other producers may leave out fields that are NULL, so for
     /// them only a field of another name makes that suspect.
-    fn check_columns(&mut self, after: &impl Record, position: Option<Position>) -> Result<(), Reason> {
+    ///
+    /// It also fails for an array that Debezium leaves out. An old event may be from before upstream had the column, and a column may
+    /// be added here first. But upstream has those that the table was created with, at the latest by the time that it is followed.
+    fn check_columns(
+        &mut self,
+        table: &Relation,
+        after: &impl Record,
+        position: Option<Position>,
+    ) -> Result<(), Reason> {
         let columns = &after.columns().all;
         let is_left_out = |&column: &usize| {
-            position.is_some()
-                && columns[column].ty.element() == Some(Type::Interval)
+            let Some((element, at)) = columns[column].ty.element().zip(position) else { return false };
+            let is_overdue = at.time_ms > self.began_ms && !table.was_added(column) && !self.history.has_seen(column);
+            (element == Type::Interval || is_overdue)
                 && !columns[column].declared.is_ignored
+                && !columns[column].name.is_empty()
         };
         if let Some(name) = after.with(Presence::Missing).find(is_left_out).map(|column| &columns[column].name) {
-            return Err(format!(
-                "column \"{name}\": Debezium leaves out arrays of intervals. Make it a text[] upstream, and take a new snapshot; \
-                 or, to do without its values, {}",
-                set_option(&format!("ignored_columns = '{name}'"))
-            ));
+            return Err(format!("column \"{name}\": {}", left_out(name)));
         }
         let has_columns = (0..columns.len()).map(|column| after.presence(column) != Presence::Missing);
         let lost = self.history.record_columns(position.unwrap_or_default(), has_columns);

@@ -99,6 +99,11 @@ impl History {
         at.is_exact() && (at == self.truncated_at || at.is_before(self.truncated_at))
     }
 
+    /// Whether any event has had this column.
+    pub fn has_seen(&self, column: usize) -> bool {
+        self.first_seen.get(column).is_some_and(Option::is_some)
+    }
+
     /// Takes note of which columns an event has. Returns those that it lacks although it isn't older than they are.
     pub fn record_columns(&mut self, at: Position, has_columns: impl ExactSizeIterator<Item = bool>) -> Vec<usize> {
         self.first_seen.resize(has_columns.len(), None);

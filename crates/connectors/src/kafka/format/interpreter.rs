@@ -143,7 +143,12 @@ impl Interpreter {
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message, findings: &mut Findings) -> Result<Effect, Reason> {
         self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
-        let parsed = self.parser.parse(message.key, message.value, &mut self.events.history)?;
+        let mut parsed = self.parser.parse(message.key, message.value, &mut self.events.history)?;
+        if let Parsed::Row(Row { value: Some(row), .. }) | Parsed::Event(Event { after: Some(row), .. }) = &mut parsed
+            && message.follows_missed
+        {
+            row.doubt_null_arrays(&self.events.history.arrays);
+        }
         parsed.new_row().into_iter().for_each(|row| findings.unread_fields.clone_from(&row.unread_fields));
         let is_deletion = parsed.new_row().is_none();
         if self.watches_arrays {
@@ -185,8 +190,10 @@ impl Interpreter {
         };
         if let Ok(Effect::Rows(nulls)) = &mut effect {
             let arrays = &self.events.history.arrays;
-            let may_be_unseen =
-                |it: usize| is_new_key && arrays.may_have_missed(it) && !nulls.unless_large.contains(&it);
+            let may_be_unseen = |it: usize| {
+                (message.follows_missed || is_new_key && arrays.may_have_missed(it))
+                    && !nulls.unless_large.contains(&it)
+            };
             nulls.once_large = nulls.columns.iter().copied().find(|&it| arrays.may_be_omitted(it) || may_be_unseen(it));
             (nulls.replaces_row, nulls.is_new_key, nulls.is_from_debezium) = (is_event, is_new_key, is_from_debezium);
         }
@@ -348,7 +355,11 @@ impl Parser {
         let History { arrays, schemas: [known_keys, known_values], .. } = history;
         let Self { format, reader, schemas, buffers: [key_buffer, value_buffer], envelopes: [of_key, of_value] } = self;
         let (format, reader, [key_schemas, value_schemas]) = (*format, &*reader, schemas);
-        let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
+        let text = |bytes| {
+            str::from_utf8(bytes)
+                .map(json::without_byte_order_mark)
+                .map_err(|error| format!("it is not UTF-8: {error}"))
+        };
         let value = match (value_schemas, value) {
             (_, None) => None,
             (Some(schemas), Some(value)) => {

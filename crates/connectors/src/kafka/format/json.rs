@@ -2,10 +2,20 @@
 
 use std::borrow::Cow;
 
+use seamline_sql::Type;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 
 use super::record::Reason;
+
+/// How a sink writes a `json` or `jsonb` value that is JSON's null. To any other reader, it is the same as the `null` for SQL's NULL.
+pub const NULL_VALUE: &str = "null\t";
+
+/// Whether an `item` for this type is a [`NULL_VALUE`]. It must be a slice of the object or the array `whole`.
+pub fn is_null_value(ty: Type, item: &str, whole: &str) -> bool {
+    let from_item_on = || whole.get(item.as_ptr().addr().wrapping_sub(whole.as_ptr().addr())..);
+    matches!(ty, Type::Json | Type::Jsonb) && from_item_on().is_some_and(|text| text.starts_with(NULL_VALUE))
+}
 
 /// Calls `each` with the name and the text of every member of an object.
 pub fn members<'a>(object: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
@@ -41,6 +51,11 @@ pub fn has_member(object: &str, wanted: &str) -> bool {
         Ok(())
     });
     members.is_ok() && is_found
+}
+
+/// Some writers put that mark before an object. In a key of plain text, it is part of the key.
+pub fn without_byte_order_mark(text: &str) -> &str {
+    text.strip_prefix('\u{feff}').filter(|rest| begins_as_object(rest)).unwrap_or(text)
 }
 
 /// Whether a message's key is meant as JSON, and not as plain text.

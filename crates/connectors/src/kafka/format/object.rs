@@ -13,6 +13,7 @@ use super::json;
 use super::logical::Logical;
 use super::placeholder::Placeholder;
 use super::record::{Presence, Reason, Record, set_option};
+use super::upsert::left_out;
 use super::value::Conversion;
 
 /// What Debezium adds to a key when it routes several tables, such as the partitions of one, to one topic.
@@ -107,7 +108,10 @@ impl Reader {
         }
         let mut values = Vec::with_capacity(matcher.values.len());
         for (column, &value) in matcher.values.iter().enumerate() {
-            values.push((self.presence(column, value, schema, arrays), value.unwrap_or_default()));
+            let is_null_value = value.is_some_and(|it| json::is_null_value(self.columns.all[column].ty, it, text))
+                && !self.columns.all[column].declared.is_ignored;
+            let presence = if is_null_value { Presence::Value } else { self.presence(column, value, schema, arrays) };
+            values.push((presence, value.unwrap_or_default()));
         }
         is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
         // A flattened event has its key's columns, and no other operation than one of Debezium's.
@@ -137,6 +141,7 @@ impl Reader {
     fn presence(&self, column: usize, value: Option<&str>, schema: &Schema, arrays: &ArrayHistory) -> Presence {
         match value.filter(|_| !self.columns.all[column].declared.is_ignored) {
             None => Presence::Missing,
+            Some(_) if self.is_array_of_bits(column, schema) => Presence::Value,
             Some("null") if self.omits_as_null(column, schema).unwrap_or_else(|| arrays.may_be_omitted(column)) => {
                 Presence::NullOrOmitted
             }
@@ -144,6 +149,12 @@ impl Reader {
             Some(value) if self.placeholder.as_ref().is_some_and(|it| it.matches(value)) => Presence::Omitted,
             Some(_) => Presence::Value,
         }
+    }
+
+    /// Debezium describes such an array as one string of bits, and sends null whatever its value is.
+    fn is_array_of_bits(&self, column: usize, schema: &Schema) -> bool {
+        let is_bits = schema.field(column).is_some_and(|it| matches!(it.logical, Logical::Bits(_)) && !it.is_array);
+        is_bits && self.columns.all[column].ty.element().is_some()
     }
 
     /// Whether Debezium would send null for this column's value if it had to omit it. None if its type doesn't tell.
@@ -194,6 +205,20 @@ pub struct Object<'a> {
     pub is_from_debezium: bool,
 }
 
+impl Object<'_> {
+    /// Takes each array for one that has been large, as a message that the table has missed may have made it so.
+    pub fn doubt_null_arrays(&mut self, arrays: &ArrayHistory) {
+        for column in (0..self.values.len()).filter(|&column| !arrays.has_placeholder(column)) {
+            let is_array = self.columns().all[column].ty.element().is_some()
+                || self.schema.field(column).is_some_and(|field| field.is_array);
+            let is_null = matches!(self.presence(column), Presence::Null | Presence::NullUnlessLarge);
+            if self.is_from_debezium && is_array && is_null && self.may_lack_placeholder(column) {
+                self.values[column].0 = Presence::NullOrOmitted;
+            }
+        }
+    }
+}
+
 impl Record for Object<'_> {
     fn columns(&self) -> &Columns {
         &self.reader.columns
@@ -214,6 +239,9 @@ impl Record for Object<'_> {
                  converter of Confluent's; have the rejected rows sent again; and then {}",
                 set_option("replace_null_with_default = 'false'")
             ));
+        }
+        if self.reader.is_array_of_bits(column, self.schema) {
+            return Err(left_out(&self.columns().all[column].name));
         }
         let (column, logical) = (&self.columns().all[column], *field.map_or(&Logical::Unknown, |it| &it.logical));
         Conversion { column, logical, is_debezium: self.reader.is_debezium }.text(column.ty, value)

@@ -25,7 +25,7 @@ pub struct NullArrays {
     pub is_new_key: bool,
     /// Whether it is a change of key that the table may have had. It then follows the deletions of its old key and of its new one.
     pub may_be_repeated: bool,
-    /// One of the columns that has had a large array in any row; or, for a change of key, may have had one unseen.
+    /// One of the columns that has had a large array in any row; or, for a change of key or behind missed messages, may have had one unseen.
     pub once_large: Option<usize>,
     /// Whether anything shows that Debezium wrote it.
     pub is_from_debezium: bool,
@@ -81,6 +81,15 @@ pub fn stored_in_doubt(doubt: &str) -> Reason {
 /// Why a row is rejected whose value for this column can't be had.
 pub fn omission(column: &str) -> Reason {
     format!("column \"{column}\": Debezium has omitted its value, and no earlier row has it. {SEND_WHOLE}")
+}
+
+/// Why a row is rejected whose array Debezium never sends.
+pub fn left_out(column: &str) -> Reason {
+    format!(
+        "Debezium leaves out arrays of intervals, of bits and of domains, and hasn't sent this one. Make it a text[] \
+         upstream, and take a new snapshot; or, to do without its values, {}",
+        set_option(&format!("ignored_columns = '{column}'"))
+    )
 }
 
 /// Why a row is rejected whose array may not be NULL.

@@ -45,7 +45,8 @@ impl Conversion<'_> {
     fn array(&self, element: Type, array: &str) -> Result<String, Reason> {
         let mut items = Vec::new();
         json::elements(array, |item| {
-            let text = (item != "null").then(|| self.text(element, item)).transpose()?;
+            let is_value = item != "null" || json::is_null_value(element, item, array);
+            let text = is_value.then(|| self.text(element, item)).transpose()?;
             items.push(
                 text.map_or("NULL".into(), |it| format!("\"{}\"", it.replace('\\', "\\\\").replace('"', "\\\""))),
             );

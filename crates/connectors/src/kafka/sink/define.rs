@@ -10,6 +10,7 @@ use std::ops::Range;
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use seamline_core::catalog::Relation;
+use seamline_core::catalog::name::split;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
 use seamline_sql::{Field, Type};
@@ -102,7 +103,7 @@ fn check_key(key: &[Field]) -> Result<()> {
     Ok(())
 }
 
-/// Creates the topic, or checks that its first message is of a sink with this name.
+/// Creates the topic, or checks that its first message is of a sink with this name. Its schema may have been renamed since.
 fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
     let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
     if bounds.ends.is_empty() {
@@ -117,7 +118,7 @@ fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
     });
     match first {
         None => read.map(|_| None),
-        Some(Some(writer)) if writer.name == name => find_predecessor(topic, all),
+        Some(Some(writer)) if split(&writer.name).1 == split(name).1 => find_predecessor(topic, all),
         Some(writer) => Err(invalid(format!(
             "topic \"{}\" has messages of {}, whose keys this sink would delete",
             settings.topic,

@@ -15,7 +15,7 @@ use super::checkpoint::{Checkpoint, Digests, digest};
 use super::settings::SINK_HEADER;
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
-use crate::kafka::native::header_of;
+use crate::kafka::native::{header_of, is_marker};
 use crate::kafka::packed::{Packed, Unpacked};
 use crate::kafka::settings::Settings;
 use crate::kafka::share;
@@ -54,8 +54,8 @@ pub struct Topic {
     /// The partitions that seemed to end too early when last asked: the offsets that each lacked, and whether those were looked for.
     short: BTreeMap<i32, (Range<u64>, bool)>,
     stopped: CancellationToken,
-    /// Whether a read ends as soon as it has all that was asked for, as it must in a topic that others keep writing.
-    pub is_busy: bool,
+    /// Whether it is others' topic. They may never pause, so a read doesn't wait for that; and it passes over messages that are too large.
+    pub is_foreign: bool,
 }
 
 /// Fails if the sink's job has ended.
@@ -72,7 +72,7 @@ impl Topic {
             brokers: Brokers { client: connect(config)?, settings },
             short: BTreeMap::new(),
             stopped,
-            is_busy: false,
+            is_foreign: false,
         })
     }
 
@@ -137,15 +137,16 @@ impl Topic {
         let mut poll_all = || loop {
             check_wanted(&self.stopped)?;
             match client.poll(POLL_TIMEOUT) {
-                Some(Ok(message)) if crate::kafka::native::is_marker(&message) => heard_at = Instant::now(),
                 Some(Ok(message)) => {
-                    reached.take(&message, &mut visit)?;
-                    heard_at = Instant::now();
                     let partition = message.partition();
-                    if !self.is_busy || reached.offsets[&partition] < ranges[&partition].end {
+                    let was_due = reached.offsets[&partition] < ranges[&partition].end;
+                    if !is_marker(&message) {
+                        reached.take(&message, self.is_foreign, &mut visit)?;
+                    }
+                    if was_due || !self.is_foreign {
+                        heard_at = Instant::now();
                         continue;
                     }
-                    open.remove(&partition);
                 }
                 Some(Err(KafkaError::PartitionEOF(partition))) => _ = open.remove(&partition),
                 Some(Err(error)) => complaint = Some(self.brokers.down(error)),
@@ -173,32 +174,37 @@ impl Topic {
     }
 }
 
+impl<'a> Found<'a> {
+    fn new(message: &'a impl Message, signature: Option<&'a [u8]>) -> Self {
+        Self {
+            partition: message.partition(),
+            offset: message.offset() as u64,
+            timestamp_ms: message.timestamp().to_millis(),
+            key: message.key(),
+            value: message.payload(),
+            signature,
+        }
+    }
+}
+
 impl Reached {
-    fn take(&mut self, message: &BorrowedMessage, visit: &mut impl FnMut(Found) -> Result<()>) -> Result<()> {
+    fn take(
+        &mut self,
+        message: &BorrowedMessage,
+        skips_large: bool,
+        visit: &mut impl FnMut(Found) -> Result<()>,
+    ) -> Result<()> {
         let partition = message.partition();
         let Some(mut packed) = Packed::behind(message) else {
-            let (offset, signature) = (message.offset() as u64, header_of(message, SINK_HEADER));
-            return visit(self.pass(Found {
-                partition,
-                offset,
-                timestamp_ms: message.timestamp().to_millis(),
-                key: message.key(),
-                value: message.payload(),
-                signature,
-            }));
+            return visit(self.pass(Found::new(message, header_of(message, SINK_HEADER))));
         };
         let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
-            let Unpacked::Message(message) = next else { return Err(unreadable("a message is too large".into())) };
-            let (offset, signature) = (message.offset() as u64, None);
-            visit(self.pass(Found {
-                partition,
-                offset,
-                timestamp_ms: message.timestamp().to_millis(),
-                key: message.key(),
-                value: message.payload(),
-                signature,
-            }))?;
+            match next {
+                Unpacked::Message(message) => visit(self.pass(Found::new(&message, None)))?,
+                Unpacked::TooLarge { .. } if skips_large => {}
+                Unpacked::TooLarge { .. } => return Err(unreadable("a message is too large".into())),
+            }
         }
         Ok(())
     }

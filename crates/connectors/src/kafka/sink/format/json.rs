@@ -7,6 +7,7 @@ use serde::de::IgnoredAny;
 use serde_json::{Deserializer, Value};
 
 use super::Encoder;
+use crate::kafka::format::json::NULL_VALUE;
 
 pub struct Json {
     /// Each field's type, and the text before its value.
@@ -46,12 +47,32 @@ fn respelt(ty: Type, json: &str) -> Option<String> {
     ty.print_json(&ty.parse([Some(&*text)]).ok()?, 0, &mut own).ok().map(|()| own)
 }
 
+/// As `to_json` does, but so that JSON's null can be told from NULL.
+fn print(ty: Type, values: &ArrayRef, row: usize, out: &mut String) -> Result<()> {
+    let document = |text: Option<String>| match text {
+        Some(text) if text.trim() == "null" => NULL_VALUE.into(),
+        text => text.unwrap_or_else(|| "null".into()),
+    };
+    match (ty, ty.element()) {
+        (Type::Json | Type::Jsonb, _) => out.push_str(&document(ty.to_text(values, row))),
+        (_, Some(Type::Json | Type::Jsonb)) if values.is_valid(row) => {
+            // All arrays are stored as their text.
+            let mut texts = String::new();
+            Type::named("text[]")?.print_json(values, row, &mut texts)?;
+            let texts: Vec<Option<String>> = serde_json::from_str(&texts).expect("just printed");
+            out.extend(["[", &Vec::from_iter(texts.into_iter().map(document)).join(","), "]"]);
+        }
+        _ => ty.print_json(values, row, out)?,
+    }
+    Ok(())
+}
+
 impl Encoder for Json {
     fn encode(&mut self, columns: &[ArrayRef], row: usize) -> Result<&[u8]> {
         self.text.clear();
         for ((ty, before), values) in self.members.iter().zip(columns) {
             self.text.push_str(before);
-            ty.print_json(values, row, &mut self.text)?;
+            print(*ty, values, row, &mut self.text)?;
         }
         self.text.push('}');
         Ok(self.text.as_bytes())
