@@ -92,5 +92,5 @@ In each, the false message equals a right one of an ordinary table, so the only 
 | false message | the right one that it equals |
 | --- | --- |
 | Without schemas, a column's default in place of NULL | any row that has a value in a column which may be NULL |
-| An event without its array of bits, or of a domain | any event from before that column was added upstream |
+| An [old event](bugs/debezium-arrays-never-sent.md) without its array of a domain | any event from before that column was added upstream |
 | Without schemas or headers, a flattened change of key with a null array | any producer's tombstone, and another row with a NULL array |

@@ -17,7 +17,7 @@ Kafka tells a consumer neither when it last cleaned a partition nor what time it
 | Across machines, stop at every gap | Not built. A failover during a first copy, or a reboot, would stop the table although no clock is wrong, and so would nearly every attach. |
 | Across machines, let wall clocks show it if none contradicts | **Chosen** there. Only half of the retention counts, and a stored time or any message that lies in the worker's future voids the proof. |
 
-What remains: on another machine, a clock that is behind by over half of the retention, and yet not behind any timestamp in the partition.
+What remains: on another machine, a clock that is behind by over half of the retention, and yet not behind any timestamp in the partition. [An audit of the keys](bugs/all-clocks-hid-a-tombstone.md) covers that where the topic is complete.
 
 ## Omitted values
 

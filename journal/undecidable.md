@@ -34,15 +34,18 @@ the error would refuse that history too. This lists those pairs, and the cases t
 | It sends NULL for `NaN`; or for `Infinity`, or the elements of an array of several dimensions | those values are NULL | `decimal.handling.mode=string`; nothing |
 | It sends nothing for `ADD COLUMN ... DEFAULT` | the column was added, and then got its default | a new snapshot |
 | Without schemas, it sends a default for NULL, [and two more](debezium.md#what-stays-silent) | the row has that value | schemas, and `replace.null.with.default=false` |
-| It omits a large `inet[]`, whose only message was compacted away | a `text[]` that is NULL | `REPLICA IDENTITY FULL` |
+| It omits a large array, whose column's large values were all compacted away before the table began | an array that is NULL, in any compacted topic | `REPLICA IDENTITY FULL` |
+| It leaves out an array of a domain, and all events are older than the session | upstream got the column after its last event | `text[]` |
 | An earlier release added a column behind its field, and those messages have expired | it was added in time | adding columns first |
 | A broker's disk [damages a batch's offset](bugs/kafka-batch-unchecked.md) | the batch lies there, behind a gap | a file system with checksums |
 | A topic is restored, and [trimmed to the table's offset](bugs/kafka-history-behind-a-deleted-message.md) | a quiet topic whose messages have expired | `REFRESH TABLE` after a restore |
-| A restored topic's differing messages are compacted away | the original's were | the same |
-| A registry that can't be reached has reused an id | it is merely down | restoring it with its ids |
+| A restored topic's newer messages before that offset are all compacted away | the original's were | the same |
 
-A restored topic may still have a differing message before the table's offset, though compaction has removed the last one. Reading the topic again would show that. It was not built,
-as compaction removes the last message in ordinary use too, and each recovery could then cost a whole read.
+Four arguments that stood here were wrong, in whole or in part. A table can [wait for its registry](bugs/registry-trusted-while-down.md). A restored topic's [newer message](bugs/restored-topic-behind-compaction.md) takes one
+request to find. A lost tombstone [shows in the keys](bugs/all-clocks-hid-a-tombstone.md). An [array of bits](bugs/debezium-arrays-never-sent.md) shows in its schema.
+
+The consumer group's offset goes back with a restore of whole brokers, and could be signed to tell it from a reset by hand. But a topic that is restored alone has no offsets, nor has a group whose offsets have expired,
+and a paused worker may tell an old one late. So it would miss the tests' cases, and stop sound tables.
 
 Another client's write to a sink's table is visible from its own commit on, before any other connection can learn of it. Only the receiver can prevent that, by its privileges.
 
@@ -60,7 +63,8 @@ We tried such requests at a boundary's highest rate, beside a migration that tak
 ### Clocks that are all behind
 
 After every machine has rebooted, nothing but wall clocks tells how long the cluster was away: Kafka gives a consumer no time of its own. A minute's outage, and a week's under clocks that are a week behind, give the same readings.
-To stop at every gap there would stop tables after each reboot during a first copy, and nearly every table that is attached. For a table whose topic is complete, reading that again would show which keys are gone. That was not built.
+To stop at every gap there would stop tables after each reboot during a first copy, and nearly every table that is attached. Where the topic is complete, [its keys](bugs/all-clocks-hid-a-tombstone.md) decide.
+Elsewhere they can't: a row that was loaded and never changed, or whose message has expired, has no message, just like one whose tombstone is gone.
 
 ### Two limits of sinks
 

@@ -8,9 +8,12 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Debezium update replaced a large value with one that its `before` had made up](debezium-made-up-before.md)
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
+- [A JSON sink that was read back turned JSON's null into NULL](json-null-read-back.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
 - [A Kafka batch that failed its checksum was stored](kafka-batch-unchecked.md)
 - [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
+- [A Kafka message with a byte-order mark was rejected](kafka-byte-order-mark.md)
+- [A Kafka sink couldn't be created again after its schema's rename](kafka-sink-in-a-renamed-schema.md)
 - [A Kafka sink never sent again what its topic had lost](kafka-sink-missed-lost-messages.md)
 - [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
@@ -75,6 +78,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
+- [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
@@ -94,6 +98,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A followed inet had its mask when cast to name](inet-cast-to-name.md)
 - [A followed table kept deleted rows where PostgreSQL logs a default as NULL](default-logged-as-null.md)
 - [A followed table lost the rows of a new partition that another table already knew](partition-known-to-another-table.md)
+- [A followed table's copy could start over for ever, and keep upstream's log](copy-never-gave-up.md)
 - [A followed table's copy could start over for ever, in silence](copy-started-over-in-silence.md)
 - [A full store had no way out after a restart](full-store-after-a-restart.md)
 - [A function's `RETURN` body took its arguments' collation](collation-in-a-return-body.md)
@@ -106,6 +111,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
 - [A large array became NULL by a change of key before an attach](debezium-null-array-in-a-backlog.md)
 - [A large backfill kept small views waiting](backfill-held-up-small-views.md)
+- [A large batch at zstd's highest levels left its table down on any worker](zstd-wide-window.md)
 - [A large transaction or a TRUNCATE upstream stopped all commits](large-transaction-stopped-commits.md)
 - [A large transaction or a second copy needed room in a worker's folder](source-needed-room-in-a-folder.md)
 - [A large value turned NULL unless its column was a known type of array](debezium-null-by-column-type.md)
@@ -151,10 +157,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replica added its backup to the original's](replica-added-its-backups.md)
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
+- [A restored topic went unnoticed once compaction had removed the last message read](restored-topic-behind-compaction.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
+- [A reused id was misread while the registry was down or slow](registry-trusted-while-down.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
+- [A rotated password left a slot for good, and a sink down](rotated-password-left-a-slot.md)
 - [A scan of very large rows, during their merge, took a worker past its memory](large-rows-read-during-a-merge.md)
 - [A scrub tried to store a copy that it had read garbled](scrub-sent-a-garbled-copy.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
@@ -263,10 +272,12 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
+- [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An export misreported its outcome](export-outcomes.md)
+- [An idle stream's rows expired up to 12 hours late](idle-stream-moved-west.md)
 - [An object whose reads hung after their first bytes stopped all commits](read-that-hung-halfway.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
@@ -291,11 +302,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Catching up on one large key took a worker past its memory](catching-up-on-a-large-key.md)
 - [Chaos blamed the subscriber of a view that trailed](chaos-blamed-a-trailing-views-subscriber.md)
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
+- [Clocks that were all behind hid a lost tombstone](all-clocks-hid-a-tombstone.md)
 - [Closing a day dropped rows that had been counted](closing-a-day-dropped-late-rows.md)
 - [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
+- [Debezium's arrays of bits and of domains were always NULL](debezium-arrays-never-sent.md)
 - [Debezium's bytes in hex were read as base 64](debezium-bytes-in-hex.md)
 - [Debezium's deletions removed the wrong rows](debezium-wrong-row-deleted.md)
 - [Debezium's times were read in the wrong units](debezium-units.md)
@@ -469,6 +482,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [`age(date)` was an hour off where the zone skipped midnight](age-of-a-skipped-midnight.md)
+- [`ascii` and `chr` were refused beside a database in `LATIN1`](codes-of-latin1.md)
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`lag_seconds` was lower than the age of a missing row](lag-that-was-too-low.md)

@@ -13,3 +13,5 @@
 - **Tests.** `test_only_a_column_that_lacks_values_of_its_topic_fails_after_an_upgrade`.
 - **What failed.** A tester had sound columns fail: when a key had moved between partitions, and when many unread fields came after a refresh. Both are
   mended: `test_a_value_that_another_partition_has_removed_is_not_missed`, `test_many_ignored_fields_fail_no_column_that_a_refresh_has_filled`.
+- **While the brokers are down,** those columns stay unreadable. To serve them until the check would serve the very NULLs that it is for. The error now names the brokers, and
+  `partial_columns` ends it without them: `test_an_upgrade_while_the_brokers_are_down_withholds_only_the_added_columns`. A message that is too large no longer keeps the check from ending.
