@@ -3,9 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, shows_bug, team
-
-BY_NAME = known_issue("a block gets back a revoked USAGE through another schema that has taken the name")
+from harness import team
 
 
 @pytest.fixture
@@ -22,19 +20,25 @@ def schemas(launch, monkeypatch):
     return cluster, block
 
 
-@pytest.mark.parametrize("name", ["mine", pytest.param("live", marks=BY_NAME)])
+@pytest.mark.parametrize("name", ["mine", "live"])
 def test_a_users_own_new_schema_undoes_no_revocation(schemas, name):
     cluster, block = schemas
     cluster.sql("REVOKE USAGE ON SCHEMA live FROM ana", "DROP SCHEMA live CASCADE")
     team.log_in(cluster, "ana").execute(f"CREATE SCHEMA {name}")
-    with shows_bug(), pytest.raises(psycopg.errors.InsufficientPrivilege):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
         block.execute("SELECT * FROM live.m")
 
 
-@pytest.mark.parametrize("grant", ["FLUSH", pytest.param("GRANT USAGE ON SCHEMA live TO ana", marks=BY_NAME)])
+@pytest.mark.parametrize("grant", ["FLUSH", "GRANT USAGE ON SCHEMA live TO ana"])
 def test_a_revocation_holds_after_a_swap_of_schemas(schemas, grant):
     cluster, block = schemas
     swap = "ALTER SCHEMA live RENAME TO tmp; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA tmp RENAME TO next"
     cluster.sql(swap, grant, "REVOKE USAGE ON SCHEMA next FROM ana")
-    with shows_bug(), pytest.raises(psycopg.errors.InsufficientPrivilege):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
         block.execute("SELECT * FROM live.m")
+
+
+def test_a_block_reads_on_when_a_schema_that_it_may_not_use_takes_the_name(schemas):
+    cluster, block = schemas
+    cluster.sql("DROP SCHEMA live CASCADE; ALTER SCHEMA next RENAME TO live")
+    assert block.execute("SELECT * FROM live.m").fetchall() == []

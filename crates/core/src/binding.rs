@@ -31,7 +31,7 @@ use crate::{Catalog, RelationId, Result, SqlState};
 pub enum Premise {
     /// No schema has this name.
     NoSchema(String),
-    /// The schema with this name, if any, has just those of these relations that still exist. Schemas have no ids, so this tells them apart.
+    /// The schema with this name, if any, has just those of these relations that still exist. This also tells schemas of one name apart.
     Members(String, Vec<RelationId>),
     /// The schema with this name has one of these relations, if any still exists. Unlike [`Self::Members`], it may gain others.
     SameSchema(String, Vec<RelationId>),

@@ -274,7 +274,7 @@ pub(crate) fn swap(
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
         let inherited = access::inherit(catalog, old, new, catalog.get(new).expect("just listed"));
-        [vec![Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
+        [vec![access::succeed(old, new), Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
     };
     pairs.map(swap).find(|definitions| !definitions.is_empty()).unwrap_or_default()
 }
@@ -416,6 +416,9 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
         Some(old)
     };
     let (mut definitions, _) = remove(catalog, doomed.into_iter().collect(), false, Vec::new())?;
+    if doomed == Some(old) {
+        definitions.insert(0, access::succeed(old, catalog.next_id()));
+    }
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
     let (created, mut outcome) = create(&after, view, false)?;

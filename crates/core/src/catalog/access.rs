@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Catalog;
-use super::name::{PUBLIC, qualify, split};
-use super::revocations::Revocation;
+use super::name::split;
 use crate::access::{Acl, Grant, Principal, Privileges, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
 use crate::{Error, RelationId, Result, SqlState};
@@ -80,46 +79,45 @@ impl Catalog {
     }
 
     /// Its own relations and schemas, with the roles and grants of a `later` catalog. They decide who may go on reading.
-    ///
-    /// An object that is gone by then keeps the grants that have not been revoked. A relation also has those on its owner's next of that name.
     pub fn with_rights_of(&self, later: &Self) -> Self {
         let mut catalog = Self { users: later.users.clone(), acls: later.acls.clone(), ..self.clone() };
         for (id, gone) in self.iter().filter(|(id, it)| later.get(*id).is_none() && it.index().is_none()) {
-            let object = Securable::Relation(id);
-            let mut acl = self.acl_of_gone(&object, later);
-            let heir = later.find(&gone.name).map(|(heir, _)| later.acl(&Securable::Relation(heir)));
-            acl.grants.extend(heir.filter(|it| it.owner == acl.owner).map(|it| it.grants.clone()).unwrap_or_default());
-            catalog.set_acl(&object, &acl);
+            let object = Securable::Relation(gone.view().and_then(|view| view.replaces).unwrap_or(id));
+            let namesake = later.find(&gone.name).map(|(id, _)| Securable::Relation(id));
+            catalog.set_acl(&Securable::Relation(id), &self.acl_in(later, &object, namesake.as_ref()));
         }
-        for gone in self.schemas().filter(|it| !later.has_schema(it)).map(|it| Securable::Schema(it.into())) {
-            catalog.set_acl(&gone, &self.acl_of_gone(&gone, later));
-        }
-        for (schema, to) in self.schemas_renamed_in(later) {
-            Arc::make_mut(&mut catalog.schemas).insert(to.into());
-            for (id, member) in self.iter().filter(|(_, it)| split(&it.name).0 == schema) {
-                catalog.relation_mut(id).name = qualify(to, split(&member.name).1);
+        for schema in self.schemas().map(|name| Securable::Schema(name.into())) {
+            let acl = self.acl_in(later, &schema, Some(&schema));
+            if acl != later.acl(&schema) {
+                catalog.set_acl(&schema, &acl);
             }
         }
         catalog
     }
 
-    /// Its schemas that have other names in a `later` catalog, with those. Schemas have no ids, so their relations tell.
-    fn schemas_renamed_in<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let mut homes = BTreeMap::<_, BTreeSet<_>>::new();
-        for (then, now) in self.iter().filter_map(|(id, then)| Some((then, later.get(id)?))) {
-            homes.entry(split(&then.name).0).or_default().extend(now.is_named().then(|| split(&now.name).0));
+    /// Whether it knows of all revocations since an `earlier` catalog. If not, only their owners may read what has been dropped since.
+    pub fn has_revocations_since(&self, earlier: &Self) -> bool {
+        self.access_history.reaches_back_to(&earlier.access_history)
+    }
+
+    /// The list of one of its objects in a `later` catalog, whatever that calls it.
+    ///
+    /// One that has been dropped keeps the grants that were not revoked, on it or on the `namesake` that stands in its place.
+    /// A relation also has the grants on that, if their owner is the same.
+    fn acl_in<'a>(&self, later: &'a Self, object: &Securable, namesake: Option<&Securable>) -> Cow<'a, Acl> {
+        let (then, now) = (&self.access_history, &later.access_history);
+        let identity = then.identity(object);
+        if let Some(same) = now.bearer(&identity).filter(|it| later.title(it).is_some()) {
+            return later.acl(same);
         }
-        let whole =
-            homes.into_iter().filter(|(schema, now)| now.len() == 1 && *schema != PUBLIC && !now.contains(schema));
-        let moves = whole.filter_map(|(schema, mut now)| Some((schema, now.pop_first()?)));
-        // Between two schemas that stay as they were, it is the relations that have moved.
-        moves.filter(|&(from, to)| {
-            let is_changed = |schema: &str| {
-                let object = Securable::Schema(schema.into());
-                self.has_schema(schema) != later.has_schema(schema) || self.acl(&object) != later.acl(&object)
-            };
-            is_changed(from) || is_changed(to)
-        })
+        let (mut acl, other) = (self.acl(object).into_owned(), namesake.map(|it| now.identity(it)));
+        acl.grants.retain(|Grant { grantee, .. }| match now.reaches_back_to(then) {
+            true => !other.iter().chain([&identity]).any(|it| now.has_lost(it, grantee) && !then.has_lost(it, grantee)),
+            false => *grantee == acl.owner,
+        });
+        let heir = namesake.filter(|it| matches!(it, Securable::Relation(_))).map(|it| later.acl(it));
+        acl.grants.extend(heir.filter(|it| it.owner == acl.owner).map(|it| it.grants.clone()).unwrap_or_default());
+        Cow::Owned(acl)
     }
 
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).
@@ -165,23 +163,6 @@ impl Catalog {
         }
     }
 
-    /// The list of an object that is `gone` from a `later` catalog, without those who have lost their right to read it. A newer
-    /// object may have replaced it under any name, so the revocations on those count too.
-    fn acl_of_gone(&self, gone: &Securable, later: &Self) -> Acl {
-        let concerns = |object: &Securable| match (object, gone) {
-            _ if object == gone => true,
-            (Securable::Relation(id), Securable::Relation(_)) => self.get(*id).is_none_or(|it| it.is_replacement()),
-            (Securable::Schema(name), Securable::Schema(_)) => !self.has_schema(name),
-            _ => false,
-        };
-        let mut acl = self.acl(gone).into_owned();
-        acl.grants.retain(|Grant { grantee, .. }| match later.revocations.since(&self.revocations) {
-            Some(mut all) => !all.any(|it| it.grantee == *grantee && concerns(&it.object)),
-            None => *grantee == acl.owner,
-        });
-        acl
-    }
-
     /// Notes who is to lose or to regain the right to read an object, as it gets this `new` list.
     pub(super) fn note_revocations(&mut self, object: &Securable, new: &Acl) {
         let right = match object {
@@ -196,9 +177,7 @@ impl Catalog {
         };
         let (before, after) = (readers(&self.acl(object)), readers(new));
         for grantee in before.symmetric_difference(&after) {
-            let revocation = Revocation { object: object.clone(), grantee: grantee.clone() };
-            let log = Arc::make_mut(&mut self.revocations);
-            if after.contains(grantee) { log.undo(&revocation) } else { log.push(revocation) }
+            Arc::make_mut(&mut self.access_history).note_right(object, grantee, after.contains(grantee));
         }
     }
 
@@ -209,8 +188,11 @@ impl Catalog {
         };
     }
 
-    /// Removes the lists and the comments of the objects that are gone.
-    pub(super) fn forget(&mut self, is_gone: impl Fn(&Securable) -> bool) {
+    /// Removes the lists and the comments of an object that is `gone`.
+    pub(super) fn forget(&mut self, gone: &Securable) {
+        Arc::make_mut(&mut self.access_history).note_drop(gone);
+        let is_gone =
+            |object: &Securable| object == gone || gone.schema().is_some() && object.schema() == gone.schema();
         if self.acls.keys().any(&is_gone) {
             Arc::make_mut(&mut self.acls).retain(|object, _| !is_gone(object));
         }

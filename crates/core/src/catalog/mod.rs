@@ -4,6 +4,7 @@
 //! same order, so all agree on the catalog of every epoch.
 
 mod access;
+mod access_history;
 mod alter;
 mod evolution;
 mod migrate;
@@ -11,7 +12,6 @@ mod misplanned;
 pub mod name;
 mod physical;
 mod relation;
-mod revocations;
 mod shadow;
 mod view;
 
@@ -109,6 +109,8 @@ pub enum Definition {
     SetComment(Commented, Option<Arc<str>>),
     /// Adds the schema with this name, or if false removes it. It is then empty.
     SetSchema(String, bool),
+    /// Notes that the first object, which is about to be dropped, lives on as the second: a renamed schema, or a replaced view.
+    Succeed(Securable, Securable),
     /// Advances or restarts the counter of a table's serial columns.
     SetSerialCounter(RelationId, SerialCounter),
     /// Has a relation's changes kept for subscribers.
@@ -169,7 +171,7 @@ pub struct Catalog {
     #[serde(default)]
     acls: Arc<BTreeMap<Securable, Arc<Acl>>>,
     #[serde(default)]
-    revocations: Arc<revocations::Revocations>,
+    access_history: Arc<access_history::AccessHistory>,
     #[serde(default)]
     settings: Arc<BTreeMap<Principal, BTreeMap<String, String>>>,
     #[serde(default)]
@@ -209,7 +211,7 @@ impl Default for Catalog {
             serial_counters: Arc::default(),
             schemas: Arc::default(),
             acls: Arc::default(),
-            revocations: Arc::default(),
+            access_history: Arc::default(),
             settings: Arc::default(),
             comments: Arc::default(),
             users_before: None,
@@ -400,13 +402,17 @@ impl Catalog {
                 Arc::make_mut(&mut self.retentions).remove(id);
                 Arc::make_mut(&mut self.new_readers).retain(|(read, _), _| read != id);
                 Arc::make_mut(&mut self.serial_counters).remove(id);
-                self.forget(|object| *object == Securable::Relation(*id));
+                self.forget(&Securable::Relation(*id));
             }
-            Definition::SetSchema(name, true) => _ = Arc::make_mut(&mut self.schemas).insert(name.clone()),
+            Definition::SetSchema(name, true) => {
+                Arc::make_mut(&mut self.schemas).insert(name.clone());
+                Arc::make_mut(&mut self.access_history).note_new_schema(name);
+            }
             Definition::SetSchema(name, false) => {
                 Arc::make_mut(&mut self.schemas).remove(name);
-                self.forget(|object| object.schema() == Some(name));
+                self.forget(&Securable::Schema(name.clone()));
             }
+            Definition::Succeed(old, new) => Arc::make_mut(&mut self.access_history).note_succession(old, new),
             Definition::SetAcl(object, acl) => {
                 self.note_revocations(object, acl);
                 self.set_acl(object, acl);
@@ -491,7 +497,7 @@ impl Catalog {
                 let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));
                 *self.relation_mut(*old) = Relation { name, ..Arc::unwrap_or_clone(new_view.expect("a replacement")) };
                 Arc::make_mut(&mut self.retentions).remove(new);
-                self.forget(|object| *object == Securable::Relation(*new));
+                self.forget(&Securable::Relation(*new));
                 let view = self.view_mut(*old);
                 (view.replaces, view.built_as) = (None, Some(*new));
                 self.update_readers(*old);
