@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Upstream, known_issue, outcome, refused, shows_bug, team, until
+from harness import Upstream, outcome, refused, team, until
 from harness.dumps import dump, restore
 from test_security import basic
 
@@ -257,11 +257,71 @@ def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, newcomer, g
     assert subscribe("bob", before)[0] >= before
 
 
-@known_issue("a revocation on any newer relation counts for a dropped one, which that may have replaced")
 def test_a_block_reads_a_dropped_table_after_an_unrelated_revocation(cluster):
     ana = team.log_in(cluster, "ana")
     ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
     cluster.sql("DROP TABLE orders", "CREATE TABLE other (n int)", "GRANT SELECT ON other TO analysts")
     cluster.sql("REVOKE SELECT ON other FROM analysts")
-    with shows_bug("42501"):
-        assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]
+    assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]
+
+
+def test_a_block_reads_a_dropped_table_after_any_number_of_revocations(cluster):
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+    cluster.sql("DROP TABLE orders", "GRANT SELECT ON pay TO analysts; REVOKE SELECT ON pay FROM analysts;" * 300)
+    assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]
+
+
+def test_no_number_of_dropped_tables_makes_a_block_forget_a_revocation(cluster):
+    ana, roles = team.log_in(cluster, "ana"), [f"r{n}" for n in range(65)]
+    cluster.sql("CREATE SCHEMA s;" + "".join(f"CREATE ROLE {it}; CREATE VIEW s.{it} AS SELECT 1;" for it in roles))
+    ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+    cluster.sql("REVOKE SELECT ON orders FROM analysts; DROP TABLE orders")
+    for change in "GRANT {} TO {}", "REVOKE {} FROM {}":
+        cluster.sql(change.format("SELECT ON ALL TABLES IN SCHEMA s", ", ".join(roles)))
+    cluster.sql("DROP SCHEMA s CASCADE")
+    with refused("72000"):
+        ana.execute("SELECT * FROM orders")
+
+
+def test_a_revoke_holds_for_a_table_that_was_dropped_and_created_again(cluster):
+    ana = team.log_in(cluster, "ana")
+    ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
+    cluster.sql("DROP TABLE orders; CREATE TABLE orders (n int); GRANT SELECT ON orders TO analysts")
+    cluster.sql("REVOKE SELECT ON orders FROM analysts")
+    with refused("42501"):
+        ana.execute("SELECT * FROM orders")
+
+
+def first_epoch(session, what):
+    session.execute(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {what}")
+    epoch = session.execute("FETCH 1 c").fetchone()[0]
+    session.execute("CLOSE c")
+    return epoch
+
+
+@pytest.mark.parametrize("role", ["payroll", "reader"])
+def test_a_new_member_gets_no_earlier_changes_by_setting_its_role(cluster, role):
+    cluster.sql("CREATE ROLE payroll; GRANT SELECT ON pay TO payroll, bob; ALTER USER ana NOINHERIT")
+    before = first_epoch(team.log_in(cluster, "bob"), "pay")
+    cluster.sql("DELETE FROM pay", f"GRANT {role} TO ana")
+    (ana := team.log_in(cluster, "ana")).execute(f"SET ROLE {role}")
+    first_epoch(ana, f"pay SINCE {first_epoch(ana, 'pay')}")
+    with refused("72000", "without SINCE"):
+        first_epoch(ana, f"pay SINCE {before}")
+
+
+@pytest.mark.parametrize("remedy", ["GRANT SELECT ON pay TO ana", "{}"], ids=["granted", "replaced"])
+def test_a_view_gives_no_changes_of_the_time_when_its_owner_lacked_the_right(cluster, remedy):
+    cluster.sql("GRANT SELECT ON pay TO ana")
+    ana = team.log_in(cluster, "ana")
+    ana.execute("CREATE MATERIALIZED VIEW ana.copy AS SELECT * FROM pay")
+    ana.execute("CREATE MATERIALIZED VIEW ana.top AS SELECT * FROM ana.copy")
+    before = first_epoch(ana, "ana.top")
+    cluster.sql("REVOKE SELECT ON pay FROM ana", "INSERT INTO pay VALUES (2, 'later')")
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW ana.copy AS SELECT id, '' AS amount FROM orders"
+    with refused("42501"):
+        ana.execute(replace)
+    cluster.sql(remedy.format(replace))
+    with refused("72000", "without SINCE"):
+        first_epoch(ana, f"ana.top SINCE {before}")

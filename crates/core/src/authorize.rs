@@ -33,10 +33,10 @@ impl Rights<'_> {
             Command::Replace(view) => {
                 self.require_creation(view.noun(), &view.name)?;
                 self.require_control_of(&view.name)?;
-                // The replacement takes over the changes that are kept for subscribers, whatever its own query reads.
-                let retained =
-                    self.catalog.find(&view.name).filter(|(id, _)| self.catalog.retentions().contains_key(id));
-                retained.map_or(Ok(()), |(id, _)| self.require_beneath(id))
+                // The changes that are kept for subscribers stay, here and in the views above, whatever the new query reads.
+                let Some((old, _)) = self.catalog.find(&view.name) else { return Ok(()) };
+                let shows_it = |&id: &RelationId| self.catalog.with_all_upstream(id).contains(&old);
+                if self.catalog.retentions().keys().any(shows_it) { self.require_beneath(old) } else { Ok(()) }
             }
             // The source would read a field that an admin may have left out on purpose.
             Command::AlterTable { name, change: ColumnChange::Add { .. }, .. }

@@ -504,7 +504,8 @@ impl LiveGeneration {
                 self.cadence.skip_epoch();
             }
             let last = Epoch(self.cadence.next_epoch().0 - 1);
-            self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps].concat());
+            let readers = new_readers::note(&self.catalog, &swaps, self.cadence.next_epoch());
+            self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps, readers].concat());
             self.ask(Need::Commit, self.cadence.next_epoch());
         }
     }
