@@ -66,3 +66,37 @@ def test_tokens_keep_their_order_on_a_table_that_has_given_out_none(launch):
         send(Stream(cluster, "log", SCHEMA, token=older), 2, 666)
     send(Stream(cluster, "log", SCHEMA, token=until(lambda: new_token(cluster), "it has a token")), 2, 2)
     assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,)]
+
+
+SWAP = "ALTER TABLE log RENAME TO tmp; ALTER TABLE other RENAME TO log; ALTER TABLE tmp RENAME TO other"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_newer_token_wins_after_tables_are_swapped_back(launch, restarts):
+    cluster, tokens = launch(workers=2), []
+    cluster.sql("CREATE TABLE log (n bigint); CREATE TABLE other (n bigint)")
+    for _ in range(2):
+        tokens.append(until(lambda: new_token(cluster), "it has a token"))
+        cluster.sql(SWAP)
+    cluster.sql("DROP TABLE other")
+    if restarts:
+        cluster.kill()
+        cluster.start()
+        patiently(cluster.sql, "FLUSH")
+    with pytest.raises(pa.ArrowException, match="has taken over"):
+        send(Stream(cluster, "log", SCHEMA, token=tokens[0]), 1, 666)
+    send(Stream(cluster, "log", SCHEMA, token=tokens[1]), 1, 1)
+    assert cluster.sql("SELECT n FROM log") == [(1,)]
+
+
+def test_a_stream_that_stays_open_through_two_swaps_writes_nothing_after_its_successor(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint); CREATE TABLE other (n bigint)")
+    older = Stream(cluster, "log", SCHEMA, token=until(lambda: new_token(cluster), "it has a token"))
+    send(older, 1, 1)
+    cluster.sql(SWAP)
+    until(lambda: new_token(cluster), "its successor has a token")
+    cluster.sql(SWAP)
+    with pytest.raises(flight.FlightUnavailableError, match="connect again"):
+        send(older, 2, 666)
+    assert cluster.sql("FLUSH", "SELECT n FROM log") == [(1,)]

@@ -532,7 +532,7 @@ impl<'a> Writer<'a> {
             match write {
                 Write::Put(put)
                     if RelationId::OF_PRODUCERS.contains(&put.table)
-                        && offsets::tables(put.rows.columns()).any(is_gone) =>
+                        && offsets::are_orphans(put.rows.columns(), self.catalog).any(|it| it) =>
                 {
                     outcomes.push(Ok(0));
                 }

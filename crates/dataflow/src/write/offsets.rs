@@ -14,6 +14,9 @@ use seamline_store::{Cut, Key, Sorted, Store, Trace};
 
 use crate::graph::Graphs;
 
+/// Stands for the table of a row that no `DROP` is to remove.
+pub const NO_TABLE: RelationId = RelationId::DIGESTS;
+
 /// The partition of a producer's offset. Its owner is the producer's home.
 pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partition {
     let graph = Graphs::default().get(&Catalog::default(), RelationId::OFFSETS);
@@ -51,15 +54,16 @@ fn read_row(relation: RelationId, key: impl IntoIterator<Item = ArrayRef>, colum
     Read { relation, selection: Selection { pins, ..Selection::default() }, columns }
 }
 
-/// The id of each row's table.
-pub(crate) fn tables(rows: &[ArrayRef]) -> impl Iterator<Item = RelationId> {
-    rows[0].as_primitive::<Int64Type>().values().iter().map(|&id| RelationId(id as u32))
+/// For each row, whether its table is gone from a `catalog`.
+pub(crate) fn are_orphans(rows: &[ArrayRef], catalog: &Catalog) -> impl Iterator<Item = bool> {
+    let tables = rows[0].as_primitive::<Int64Type>().values().iter().map(|&id| RelationId(id as u32));
+    tables.map(|table| table != NO_TABLE && catalog.get(table).is_none())
 }
 
 /// The changes that remove this worker's offsets, or digests, of tables that are gone.
 pub(crate) async fn of_dropped(store: &Store, offsets: &Trace, catalog: &Catalog) -> Result<Sorted> {
     let rows = offsets.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?.sorted(None);
-    let rows = rows.filter(&tables(&rows.changes().columns).map(|table| catalog.get(table).is_none()).collect());
+    let rows = rows.filter(&are_orphans(&rows.changes().columns, catalog).collect());
     Ok(Sorted::in_partitions(offsets.layout(), rows.partitions(), &rows.changes().negated()))
 }
 

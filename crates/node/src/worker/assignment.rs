@@ -213,6 +213,7 @@ impl WorkerAssignment {
                 let catalog = Arc::new(catalog);
                 self.known_catalogs.note(self.terms.generation, barrier.epoch, &catalog);
                 self.inbox.note_catalog(self.catalog.lock().insert(catalog));
+                self.producers.note_renames(&barrier.definitions);
             }
             let own = barrier.prepared.filter(|(worker, _)| *worker == self.me);
             let prepared = own.and_then(|(_, number)| self.prepared.take(number));

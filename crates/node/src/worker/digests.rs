@@ -9,6 +9,7 @@
 //! Offsets that were committed before there were digests have none, and any batch passes for their repeat.
 
 use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::concat_batches;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Digest, MAX_UNACKNOWLEDGED, Read, Snapshot};
@@ -16,6 +17,8 @@ use seamline_core::source_writer::Offset;
 use seamline_core::write::Put;
 use seamline_core::{RelationId, Result};
 use seamline_dataflow::offsets;
+
+use super::producers::Key;
 
 /// How many digests a full page has.
 const PAGE_LEN: u64 = 128;
@@ -76,9 +79,10 @@ pub(super) async fn committed_offset(snapshot: &dyn Snapshot, table: RelationId,
     }))
 }
 
-/// The write that stores a producer's latest fencing token, in the row after its ring.
-pub(super) fn put_token(table: RelationId, producer: &str, token: u64) -> Put {
-    offsets::put_digests(table, producer, RING_PAGES, &token.to_le_bytes())
+/// The write that stores a producer's latest fencing token, in the row after its ring and [by name](key_by_name).
+pub(super) fn put_token(own: &Key, by_name: &Key, token: u64) -> Put {
+    let rows = [own, by_name].map(|key| offsets::put_digests(key.0, &key.1, RING_PAGES, &token.to_le_bytes()).rows);
+    Put::new(RelationId::DIGESTS, concat_batches(&rows[0].schema(), &rows).expect("they have the same columns"))
 }
 
 /// That token at a commit, or 0 if it has had none.
@@ -87,6 +91,11 @@ pub(super) async fn committed_token(snapshot: &dyn Snapshot, table: RelationId, 
     Ok(row
         .and_then(|row| row.column(0).as_binary::<i32>().value(0).first_chunk().copied())
         .map_or(0, u64::from_le_bytes))
+}
+
+/// Whose row has the latest token that a producer has had for any table of this `name`. No name has a NUL in it.
+pub(super) fn key_by_name(name: &str, producer: &str) -> Key {
+    (offsets::NO_TABLE, format!("{name}\0{producer}"))
 }
 
 async fn read_row(snapshot: &dyn Snapshot, read: Read) -> Result<Option<RecordBatch>> {

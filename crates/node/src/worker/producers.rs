@@ -10,7 +10,8 @@
 //! while an earlier one ran is refused: it may have been overtaken there.
 //!
 //! A delay on the way to the cluster can't be seen there. So a producer can hold a fencing [`Token`], which is committed before it
-//! is given out. A stream with another than its table's latest is refused, and fences nothing.
+//! is given out. A stream with another than its table's latest is refused, and fences nothing. Producers know tables by
+//! their names, so the latest token is also kept for each name, and a table that takes a name adopts that token if it is newer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use seamline_control::message::Progress;
 use seamline_core::binding::Binding;
+use seamline_core::catalog::Definition;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Transaction, Write};
@@ -47,7 +49,7 @@ const MAX_OVERLAP: Duration = Duration::from_millis(400);
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A fencing token is an epoch, followed by a counter of so many bits.
 const TOKEN_COUNTER_BITS: u32 = 12;
-/// Marks the latest token of a table that has given out none: the newest that a stream has brought from a table that it replaced.
+/// Marks a table's latest token if another table has given that out.
 const ADOPTED: u64 = 1 << 63;
 
 /// A table, and a producer's name.
@@ -67,6 +69,18 @@ impl Producers {
     pub(super) fn take_active_count(&self) -> usize {
         let mut positions = self.positions.lock();
         positions.values_mut().filter_map(|it| it.has_sent.as_mut()).map(std::mem::take).filter(|it| *it).count()
+    }
+
+    /// Has the streams of the tables that these `definitions` rename opened again, even if a table gets its name back. Another may
+    /// have given out a token under that name meanwhile.
+    pub(super) fn note_renames(&self, definitions: &[Definition]) {
+        let mut positions = self.positions.lock();
+        for definition in definitions {
+            if let Definition::Rename(table, _) = *definition {
+                let own = positions.range_mut((table, String::new())..).take_while(|(key, _)| key.0 == table);
+                own.for_each(|(_, position)| position.renames += u64::from(position.token > 0));
+            }
+        }
     }
 
     /// Waits while batches arrive back to back, as those do that are resent after a recovery.
@@ -96,6 +110,8 @@ struct Position {
     offset: Offset,
     /// The latest fencing token.
     token: u64,
+    /// How often its table has been renamed while it had one.
+    renames: u64,
     /// Whether a batch has been admitted since producers were last counted. None until the first.
     has_sent: Option<bool>,
     /// Held while an epoch may yet refuse the batch after `offset`: see [`AtHome::admit_if_new`].
@@ -192,16 +208,27 @@ impl Shared {
         self.check_not_held_up(&key, arrived)?;
         let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
-        // This matters only for the generation's first stream, before which no commit can have moved the offset.
-        let (offset, committed) = futures::try_join!(
+        let by_name = digests::key_by_name(snapshot.catalog.get(key.0).map_or("", |table| &table.name), &key.1);
+        // The first two matter only for the generation's first stream, before which no commit can have changed them.
+        let (offset, committed, of_name) = futures::try_join!(
             digests::committed_offset(&*snapshot, key.0, &key.1),
-            digests::committed_token(&*snapshot, key.0, &key.1)
+            digests::committed_token(&*snapshot, key.0, &key.1),
+            digests::committed_token(&*snapshot, by_name.0, &by_name.1)
         )?;
-        let Position { newest_stream: newest, token: latest, undecided, .. } = {
+        let Position { newest_stream: newest, token: latest, renames, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
-            let first =
-                Position { newest_stream: stream, offset, token: committed, has_sent: None, undecided: Arc::default() };
+            let first = Position {
+                newest_stream: stream,
+                offset,
+                token: committed,
+                renames: 0,
+                has_sent: None,
+                undecided: Arc::default(),
+            };
             let position = positions.entry(key.clone()).or_insert(first);
+            if of_name & !ADOPTED > position.token & !ADOPTED {
+                position.token = of_name | ADOPTED;
+            }
             if !is_outdated(token, position.token) && stream >= position.newest_stream {
                 position.newest_stream = stream;
                 position.token = token_after(position.token, token, snapshot.commit.epoch);
@@ -216,10 +243,13 @@ impl Shared {
         let page = assignment.producers.positions.lock()[&key].offset.clone();
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
         if token == Token::Wanted || !is_own(latest) && latest != committed {
-            commit_token(&assignment, &key).await?;
+            commit_token(&assignment, &key, &by_name).await?;
         }
         let opened = Opened { admitted: page.last, token: latest };
-        Ok((AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None }, opened))
+        Ok((
+            AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, renames, page, refused: None },
+            opened,
+        ))
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -284,13 +314,13 @@ fn taken_over(producer: &str) -> Error {
     SqlState::FENCED.error(format!("a newer stream of producer \"{producer}\" has taken over"))
 }
 
-/// Commits a producer's latest fencing token.
-async fn commit_token(assignment: &WorkerAssignment, key: &Key) -> Result<()> {
+/// Commits a producer's latest fencing token, for its table and for that one's name.
+async fn commit_token(assignment: &WorkerAssignment, key: &Key, by_name: &Key) -> Result<()> {
     let capacity = assignment.inbox.capacity_for(&[]).await?;
     let pending = {
         // Locked, so that tokens are written in their order.
         let positions = assignment.producers.positions.lock();
-        let put = digests::put_token(key.0, &key.1, positions[key].token);
+        let put = digests::put_token(key, by_name, positions[key].token);
         assignment.inbox.admit_statement(capacity, Write::Put(put), None)?
     };
     let (outcome, epoch) = pending.receipt().await?;
@@ -310,6 +340,8 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
+    /// [`Position::renames`], as of the opening.
+    renames: u64,
     /// The page of [digests] that was last read. At first it is the last one, as of the opening.
     page: Offset,
     /// The offset of the last batch, if that was refused, and why. Those behind it may be on their way already.
@@ -402,6 +434,8 @@ impl AtHome {
         let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
         if position.newest_stream != self.stream {
             return Err(taken_over(name));
+        } else if position.renames != self.renames {
+            return Err(unavailable("the table has had another name since this stream was opened: connect again"));
         }
         Ok(&mut position.offset)
     }
