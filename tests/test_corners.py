@@ -186,11 +186,6 @@ def test_a_name_that_trim_also_uses_keeps_the_from_after_it(oracle, word):
             "22003",
         ),
         ("INSERT INTO t VALUES (0), (0) ON CONFLICT (n) DO UPDATE SET n = 1 WHERE false", "21000"),
-        ("SELECT EXISTS (SELECT)", "42601"),
-        ("SELECT (VALUES (1))", "42883"),
-        ("CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY (START WITH 5 INCREMENT BY 2))", "42601"),
-        ("CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS a, 2 AS a", "42701"),
-        ("DROP TABLE IF EXISTS nowhere.t", "3F000"),
     ],
 )
 def test_what_postgresql_takes_runs_or_is_refused_as_not_built(cluster, oracle, statement, sqlstate):
@@ -199,6 +194,20 @@ def test_what_postgresql_takes_runs_or_is_refused_as_not_built(cluster, oracle, 
         oracle.postgres.execute(statement)
     with shows_bug(sqlstate), contextlib.suppress(psycopg.errors.FeatureNotSupported):
         cluster.sql(statement)
+
+
+def test_a_statement_that_is_skipped_raises_no_error(cluster, oracle):
+    oracle.run(
+        "CREATE TABLE t (n int)", "CREATE TABLE u (n int)", "CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS a, 2 AS a"
+    )
+    oracle.run("DROP TABLE IF EXISTS nowhere.t", "DROP VIEW IF EXISTS nowhere.t", "DROP TABLE IF EXISTS nowhere.t, u")
+    assert [oracle.same(f"SELECT * FROM {table}").sqlstate for table in "tu"] == [None, "42P01"]
+
+
+@pytest.mark.parametrize("kind", ["ALWAYS", "BY DEFAULT"])
+def test_an_identity_columns_options_are_refused_as_not_built(cluster, kind):
+    with refused("0A000"):
+        cluster.sql(f"CREATE TABLE u (id int GENERATED {kind} AS IDENTITY (START WITH 5 INCREMENT BY 2))")
 
 
 def test_a_table_can_be_moved_to_its_own_schema(oracle):

@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from harness import known_issue, outcome, refused, shows_bug
+from harness import outcome, refused
 
 ITEMS = [
     """CREATE TABLE items (id int PRIMARY KEY, name text, price numeric(8,2), quantity int, code text, weight real,
@@ -497,13 +497,23 @@ def test_json_agg_spaces_its_elements_as_postgres_does(oracle, rows):
     oracle.same(f"SELECT json_agg(x ORDER BY id)::text FROM (VALUES {rows}) v (id, x)")
 
 
-@known_issue("The parser takes these for syntax errors, unless they have parentheses.")
-@pytest.mark.parametrize("query", ["SELECT * FROM t a LEFT JOIN t b NATURAL JOIN t c ON a.k = b.k", "SELECT true BETWEEN k < 2 AND true FROM t"])
+@pytest.mark.parametrize("query", ["SELECT * FROM t a LEFT JOIN t b NATURAL JOIN t c ON a.k = b.k", "SELECT true BETWEEN k < 2 AND true FROM t",
+"SELECT * FROM t a LEFT JOIN t b CROSS JOIN (SELECT 2 AS j) c NATURAL LEFT JOIN (SELECT 3 AS j) d ON a.k = j JOIN t e ON true",
+"SELECT k NOT BETWEEN 2 AND 3 AND false NOT BETWEEN k = 1 AND true = true FROM t",
+"SELECT EXISTS (SELECT), EXISTS (SELECT WHERE k > 1) AS b FROM t",
+"SELECT (VALUES (k)) + 1 AS n, k IN (VALUES (1), (2)) AS b, k = ANY (VALUES (1), (2)) AS c FROM t",])
 def test_valid_sql_is_no_syntax_error(oracle, query):
     oracle.run("CREATE TABLE t (k int)", "INSERT INTO t VALUES (1)")
-    with oracle.cluster.connect() as connection, shows_bug():
+    with oracle.cluster.connect() as connection:
         assert outcome(connection, query).sqlstate != "42601"
     oracle.same_as_read_and_view(query, may_refuse=True)
+
+
+def test_a_correlation_of_huge_numbers_does_not_overflow(cluster):
+    cluster.sql("CREATE TABLE t AS SELECT x * 1e100::float8 AS x, y * 1e100::float8 AS y FROM (VALUES (1, 1), (2, 3), (3, 2)) v (x, y)")
+    query = "SELECT corr(y, x), regr_r2(y, x) FROM t"
+    for rows in cluster.sql(query), cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT * FROM v"):
+        assert rows == [pytest.approx((0.5, 0.25))]
 
 
 def test_a_window_clause_may_follow_the_select_list(oracle):

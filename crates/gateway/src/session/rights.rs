@@ -10,6 +10,7 @@ use seamline_core::rights::Need;
 use seamline_core::{Catalog, Error, Result, SqlState};
 use seamline_sql::Statement;
 
+use super::pin::too_old;
 use super::settings::Settings;
 use super::{Planned, Session};
 
@@ -18,6 +19,10 @@ use super::{Planned, Session};
 pub struct Permit {
     pub(super) binding: Arc<Binding>,
     pub(super) catalog: Arc<Catalog>,
+}
+
+fn quotes_a_reject(error: &Error) -> bool {
+    error.state == SqlState::DATA_EXCEPTION && error.message.starts_with("table \"")
 }
 
 impl Session {
@@ -46,7 +51,10 @@ impl Session {
         match permit {
             None => self.binding_to([]).check_rights(&latest),
             Some(Permit { binding, catalog }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
-            Some(Permit { binding, catalog }) => binding.check_rights(&catalog.with_rights_of(&latest)),
+            Some(Permit { binding, catalog }) => match binding.check_rights(&catalog.with_rights_of(&latest)) {
+                Err(_) if !latest.has_revocations_since(catalog) => binding.check_rights(&latest).and(Err(too_old())),
+                verdict => verdict,
+            },
         }
     }
 
@@ -75,20 +83,22 @@ impl Session {
 
     /// An `error` as the client may see it. That of a table with rejects quotes a value, and also fails the reads of its views.
     pub async fn censored(&mut self, error: Error) -> Error {
-        const START: &str = "table \"";
-        if error.state != SqlState::DATA_EXCEPTION || !error.message.starts_with(START) {
-            return error;
-        }
-        let unknown = || error.state.error("a table that the statement reads has rejects");
-        let Ok(latest) = self.cluster.unconfirmed_snapshot().await else { return unknown() };
-        let (catalog, actor) = (latest.catalog(), self.actor());
-        let has = |need| actor.rights(catalog).is_ok_and(|rights| rights.require(&need).is_ok());
-        let is_named = |name: &str| error.message.starts_with(&format!("{START}{name}\" "));
-        match catalog.iter().find(|(_, table)| table.source.is_some() && is_named(&table.name)) {
-            _ if has(Need::Role(Role::Reader)) => error,
-            Some((table, _)) if has(Need::on(table, Privileges::SELECT)) => error,
-            Some((table, _)) => catalog.error_for_views(table, error),
-            None => unknown(),
+        if quotes_a_reject(&error) { self.censor().await(error) } else { error }
+    }
+
+    /// What does that to any error, as of the latest commit.
+    pub(super) async fn censor(&mut self) -> impl Fn(Error) -> Error + use<> {
+        let latest = self.cluster.unconfirmed_snapshot().await.map(|it| it.catalog().clone());
+        let (catalog, actor) = (latest.unwrap_or_default(), self.actor());
+        move |error| {
+            let has = |need| actor.rights(&catalog).is_ok_and(|rights| rights.require(&need).is_ok());
+            let is_named = |name: &str| error.message.starts_with(&format!("table \"{name}\" "));
+            match catalog.iter().find(|(_, table)| table.source.is_some() && is_named(&table.name)) {
+                _ if !quotes_a_reject(&error) || has(Need::Role(Role::Reader)) => error,
+                Some((table, _)) if has(Need::on(table, Privileges::SELECT)) => error,
+                Some((table, _)) => catalog.error_for_views(table, error),
+                None => error.state.error("a table that the statement reads has rejects"),
+            }
         }
     }
 

@@ -382,6 +382,16 @@ impl<'a> Binder<'a> {
                     (if_not_exists, options) => Statement::CreateSource { relation, options, if_not_exists },
                 }
             }
+            Syntax::CreateTableAs { name, if_not_exists: true, query, .. }
+                if let Ok(name) = self.new_table_name(name)
+                    && self.context.catalog.find(&name).is_some() =>
+            {
+                self.query(query)?;
+                self.binding.take();
+                self.find_exactly(&name);
+                let relation = Relation::new(name, Vec::new(), Kind::Table { key: Vec::new() });
+                Statement::Command(Command::Create { relation, if_not_exists: true })
+            }
             Syntax::CreateTableAs { name, if_not_exists, columns, query, has_data } => {
                 let (relation, query) = self.create_table_as(name, columns, query)?;
                 match *has_data && self.find_exactly(&relation.name).is_none() {
@@ -486,7 +496,10 @@ impl<'a> Binder<'a> {
                 Statement::Command(Command::Together(commands.collect::<Result<_>>()?))
             }
             Syntax::Drop { names, noun, if_exists, cascade } => {
-                let names = names.iter().map(|name| self.own_name(name)).collect::<Result<_>>()?;
+                let lacks_schema =
+                    |name: &Result<_>| name.as_ref().is_err_and(|it| it.state == SqlState::UNDEFINED_SCHEMA);
+                let names = names.iter().map(|name| self.own_name(name));
+                let names = names.filter(|name| !(*if_exists && lacks_schema(name))).collect::<Result<_>>()?;
                 Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
             }
             Syntax::SetRateLimit { name, if_exists: _, limit } => {

@@ -83,6 +83,10 @@ impl<'a> Binder<'a> {
             Err(error) if sql.system_columns == unlisted && reads.iter().any(has_grown) => {
                 bind(&first, reads).or(Err(error))
             }
+            Err(error) if error.state == SqlState::SYNTAX_ERROR => Err(SqlState::NOT_READY.error(format!(
+                "an earlier release has stored an incomplete or invalid query for \"{}\" ({}); create it again",
+                view.name, error.message
+            ))),
             bound => bound,
         }
     }

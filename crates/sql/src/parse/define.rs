@@ -95,6 +95,13 @@ impl Reader<'_> {
             if !self.word(0).is_some_and(|word| COLUMN_OPTIONS.contains(&&*word)) {
                 return if name.is_some() { Err(self.unexpected()) } else { Ok(column) };
             }
+            let has_options = |at| {
+                self.word(at).as_deref() == Some("identity")
+                    && self.parser.peek_nth_token_ref(at + 1).token == Token::LParen
+            };
+            if self.word(0).as_deref() == Some("generated") && (has_options(3) || has_options(4)) {
+                return Err(unsupported("an identity column with options"));
+            }
             let first = self.parser.index();
             match self.with(Parser::parse_optional_column_option)?.ok_or_else(|| self.unexpected())? {
                 ColumnOption::Default(_) if column.default.is_some() => return Err(column.second_default()),

@@ -10,10 +10,10 @@ use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use seamline_core::cancel::{Cancel, checkpoint};
 
-use super::grammar::EXPRESSION_MARK;
+use super::grammar::{EXPRESSION_MARK, keyword};
 use crate::error::too_complex;
 
 pub const MAX_RECURSION: usize = 200;
@@ -51,7 +51,25 @@ impl Dialect for Cancellable {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         checkpoint(WORK_PER_QUESTION);
         _ = parser.consume_token(&EXPRESSION_MARK);
+        // It would take `(VALUES (1))` for a call.
+        let is_open = |ahead| parser.peek_nth_token_ref(ahead).token == Token::LParen;
+        if is_open(0) && keyword(&parser.peek_nth_token_ref(1).token) == Keyword::VALUES && is_open(2) {
+            parser.advance_token();
+            let query = parser.parse_query();
+            return Some(query.and_then(|query| parser.expect_token(&Token::RParen).map(|_| Expr::Subquery(query))));
+        }
         PostgreSqlDialect {}.parse_prefix(parser)
+    }
+
+    /// It would end the lower bound of `BETWEEN` at a comparison, though only `AND` can end that.
+    fn parse_infix(&self, parser: &mut Parser, expr: &Expr, _: u8) -> Option<Result<Expr, ParserError>> {
+        let negated = parser.parse_keywords(&[Keyword::NOT, Keyword::BETWEEN]);
+        (negated || parser.parse_keyword(Keyword::BETWEEN)).then(|| {
+            let low = parser.parse_subexpr(self.prec_value(Precedence::Is))?.into();
+            parser.expect_keyword_is(Keyword::AND)?;
+            let high = parser.parse_subexpr(self.prec_value(Precedence::Between))?.into();
+            Ok(Expr::Between { expr: expr.clone().into(), negated, low, high })
+        })
     }
 
     fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {

@@ -53,7 +53,7 @@ fn split_signs(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<It
     whole.into_iter().chain(parts.into_iter().flatten()).map(move |token| TokenWithSpan::new(token, span))
 }
 
-fn keyword(token: &Token) -> Keyword {
+pub fn keyword(token: &Token) -> Keyword {
     if let Token::Word(word) = token { word.keyword } else { NoKeyword }
 }
 
@@ -139,7 +139,7 @@ impl Adapter {
             }
             // It would take an operator that follows `= ANY (SELECT ...)` for one on the subquery.
             (LParen, [.., ANY | ALL | SOME])
-                if matches!(keyword(next), SELECT | WITH)
+                if matches!(keyword(next), SELECT | WITH | VALUES)
                     && matches!(self.last(), [Eq | Neq | Lt | LtEq | Gt | GtEq, _]) =>
             {
                 self.tokens.push(here(LParen));
@@ -154,6 +154,21 @@ impl Adapter {
             // It would take the `ON` of `SELECT 1 ON CONFLICT` for an alias.
             (Word(word), _) if word.keyword == ON && keyword(next) == CONFLICT && self.is_in_select_list() => {
                 self.tokens.extend(["WHERE", "TRUE"].map(|word| here(Token::make_keyword(word))));
+            }
+            // It takes an empty select list only before `FROM`.
+            _ if (token == RParen || keyword(&token) == WHERE)
+                && matches!(self.last(), [LParen, word] if keyword(word) == SELECT) =>
+            {
+                let [from, select] = ["FROM", "SELECT"].map(Token::make_keyword);
+                self.tokens.extend([from, LParen, select, Number("1".into(), false), RParen].map(here));
+            }
+            // It would end a join before a `NATURAL JOIN` or a `CROSS JOIN`, though its condition is yet to come.
+            (Word(word), _)
+                if matches!(word.keyword, ON | USING)
+                    && let Some(start) = self.start_of_inner_join() =>
+            {
+                self.tokens.insert(start, TokenWithSpan::new(LParen, self.tokens[start].span));
+                self.tokens.push(here(RParen));
             }
             // It doesn't know these two kinds of row locks, which are to be refused like the others.
             (Word(word), [_, _, FOR]) if word.keyword == NO && keyword(next) == KEY => return,
@@ -222,6 +237,26 @@ impl Adapter {
             _ => {}
         }
         self.tokens.push(here(token));
+    }
+
+    /// The tokens within the open parenthesis and outside any other, from the last one back, each with its index.
+    fn of_this_level(&self) -> impl Iterator<Item = (usize, &Token)> {
+        let with_depths = self.tokens.iter().map(|it| &it.token).enumerate().rev().scan(0, |depth, (at, token)| {
+            *depth += i32::from(*token == Token::RParen) - i32::from(*token == Token::LParen);
+            (*depth >= 0 && *token != Token::SemiColon).then_some((*depth, at, token))
+        });
+        with_depths.filter_map(|(depth, at, token)| (depth == 0).then_some((at, token)))
+    }
+
+    /// If the last tokens are a `JOIN` without a condition, and then joins that take none: the index at which its right side starts.
+    fn start_of_inner_join(&self) -> Option<usize> {
+        let marks = self.of_this_level().filter(|(_, token)| matches!(keyword(token), JOIN | ON | USING | FROM));
+        let mut joins = marks.take_while(|(_, token)| keyword(token) == JOIN).enumerate();
+        let (inner_count, (at, _)) = joins.find(|(_, (at, _))| {
+            let mut before = self.tokens[..*at].iter().rev().map(|it| keyword(&it.token));
+            !matches!(before.find(|it| !matches!(it, INNER | LEFT | RIGHT | FULL | OUTER)), Some(NATURAL | CROSS))
+        })?;
+        (inner_count > 0).then_some(at + 1)
     }
 
     /// Whether the last clause outside all parentheses is the list of a `SELECT`.

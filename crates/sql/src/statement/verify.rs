@@ -37,8 +37,13 @@ impl Verification {
         self.differences.fields()
     }
 
-    /// What differs, and a sentence that says whether anything does.
-    pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(String, Batches)> {
+    /// What differs, and a sentence that says whether anything does. Both quote errors as the `censor` leaves them.
+    pub async fn run(
+        self,
+        cluster: Arc<dyn Cluster>,
+        snapshot: Arc<dyn Snapshot>,
+        censor: Box<dyn Fn(Error) -> Error + Send + Sync>,
+    ) -> Result<(String, Batches)> {
         let (name, epoch) = (&snapshot.catalog().get(self.view).expect("it was bound here").name, snapshot.epoch());
         let verdict = |verb: &str| format!("materialized view \"{name}\" {verb} its query at epoch {epoch}");
         let types = Vec::from_iter(self.fields().iter().map(|field| field.ty.data_type()));
@@ -52,7 +57,7 @@ impl Verification {
         };
 
         let nothing = Read { relation: self.view, selection: Selection::default(), columns: Vec::new() };
-        if let Err(error) = outcome(snapshot.read(nothing).await)? {
+        if let Err(error) = outcome(snapshot.read(nothing).await)?.map_err(&censor) {
             let all = async { self.query.run(cluster, snapshot.clone()).await?.try_for_each(async |_| Ok(())).await };
             return Ok(match outcome(all.await)? {
                 Ok(()) => only_one_fails(true, error),
@@ -70,7 +75,7 @@ impl Verification {
         Ok(match outcome(first.await)? {
             Ok((None, _)) => (verdict("matches"), stream::empty().boxed()),
             Ok((Some(first), rest)) => (verdict("DIFFERS from"), stream::iter([Ok(first)]).chain(rest).boxed()),
-            Err(error) => only_one_fails(false, error),
+            Err(error) => only_one_fails(false, censor(error)),
         })
     }
 }

@@ -5,7 +5,7 @@
 
 use super::folds::Folds;
 use super::operator::compute;
-use crate::scalar::Arithmetic::{Divide, Multiply, Subtract};
+use crate::scalar::Arithmetic::{Add, Divide, Multiply, Subtract};
 use crate::scalar::{Comparison, Function, Math, Scalar};
 use crate::value::Type;
 
@@ -26,6 +26,11 @@ fn unless_zero(divisor: &Scalar, value: Scalar) -> Scalar {
 
 fn quotient(dividend: Scalar, divisor: Scalar) -> Scalar {
     unless_zero(&divisor.clone(), compute(Divide, dividend, divisor))
+}
+
+/// Whether the product of two spreads may be too large for a float. Where it isn't, it is used, as that rounds less.
+fn may_overflow(xx: &Scalar, yy: &Scalar) -> Scalar {
+    compute(Add, xx.clone(), yy.clone()).key().compare(Comparison::Greater, Scalar::literal(Type::Double, "1e150"))
 }
 
 impl Folds<'_> {
@@ -49,8 +54,10 @@ impl Folds<'_> {
             }
             "corr" => {
                 let (xx, xy, yy) = (self.spread(x, x), self.spread(x, y), self.spread(y, y));
+                let apart = compute(Multiply, root(xx.clone()), root(yy.clone())).only_if(may_overflow(&xx, &yy));
+                let divisor = apart.or_else(root(compute(Multiply, xx.clone(), yy.clone())));
                 // One that is 0 decides, though the other be NaN.
-                unless_zero(&xx, unless_zero(&yy, quotient(xy, root(compute(Multiply, xx.clone(), yy.clone())))))
+                unless_zero(&xx, unless_zero(&yy, quotient(xy, divisor)))
             }
             "regr_slope" => quotient(self.spread(x, y), self.spread(x, x)),
             "regr_intercept" => {
@@ -59,8 +66,10 @@ impl Folds<'_> {
             }
             "regr_r2" => {
                 let (xx, xy, yy) = (self.spread(x, x), self.spread(x, y), self.spread(y, y));
+                let apart = compute(Multiply, quotient(xy.clone(), xx.clone()), quotient(xy.clone(), yy.clone()));
+                let whole = quotient(compute(Multiply, xy.clone(), xy), compute(Multiply, xx.clone(), yy.clone()));
+                let fit = apart.only_if(may_overflow(&xx, &yy)).or_else(whole);
                 // A horizontal line fits perfectly.
-                let fit = quotient(compute(Multiply, xy.clone(), xy), compute(Multiply, xx.clone(), yy.clone()));
                 unless_zero(&xx, unless_zero(&yy, fit).or_else(number(1)))
             }
             _ => unreachable!("`is_regression` lists the names"),
