@@ -7,6 +7,7 @@ SEAMLINE_TRANSACTION_SEEDS sets how many seeds are run.
 """
 
 import contextlib
+import functools
 import os
 import random
 import time
@@ -14,12 +15,14 @@ import time
 import psycopg
 import pytest
 
-from harness import in_background, team
+from harness import in_background, team, until
 from harness.pipelines import answer, pipeline
 
 #: On a worker of 128 MiB, a session holds two insertions of so many rows, but neither three nor one update.
 LARGE = 1500
 SMALL = 6
+#: One worker searches so many rows in the background.
+LONG = 200_000
 PAD = "repeat('x', 4000)"
 TABLES = {"keyed": "k int PRIMARY KEY", "keyless": "id serial, k int", "log": "k int PRIMARY KEY"}
 #: Transactions only add to `hits`, so their order makes no difference to it.
@@ -30,6 +33,10 @@ CONTENTS = "; ".join(
 )
 #: What PostgreSQL needs to replace a row, as a plain `INSERT` does here.
 REPLACES = "/* replaces */", "ON CONFLICT (k) DO UPDATE SET state = excluded.state, n = 0, hits = 0"
+REPLACES_PAD = "/* replaces the pad */", "ON CONFLICT (k) DO UPDATE SET pad = excluded.pad"
+#: A string's rival starts once this shows in `pg_stat_activity`. PostgreSQL runs them in turn, and needn't wait.
+PAUSE = ["SET LOCAL application_name = paused", "SELECT pg_sleep(1)"]
+NO_PAUSE = "pg_sleep(1)", "pg_sleep(0)"
 CONFLICT, TOO_LARGE = "40001", "54000"
 
 
@@ -39,6 +46,11 @@ def definition(table):
 
 class Case:
     """Some tables, a transaction on them, how it is sent, and any rival."""
+
+    #: What the block first runs, and rolls back to a savepoint. PostgreSQL is spared those.
+    undone = ()
+    #: What another session runs once both have ended.
+    sequel = (CONTENTS,)
 
     def __init__(self, seed, size, has_rival):
         self.random, self.size, self.last_key, self.names = random.Random(seed), size, 0, 0
@@ -55,7 +67,7 @@ class Case:
 
     def __str__(self):
         mode = f"{self.form}, isolated: {self.is_isolated}, may update: {self.may_update}"
-        return "\n  ".join([mode, *self.statements, f"rival: {self.rival}"])
+        return "\n  ".join([mode, f"undone: {self.undone}", *self.statements, f"rival: {self.rival}"])
 
     def pick(self, *choices):
         return self.random.choice(choices)
@@ -162,6 +174,62 @@ class Case:
         self.rival_follows = self.random.randrange(len(self.statements))
 
 
+class Overtaken(Case):
+    """A string whose rival commits after its last write has been counted, and before any answer has been sent."""
+
+    def transaction(self, seed):
+        self.form, self.may_update, self.is_isolated = "string", True, False
+        where = self.pick("", "WHERE state = 0", "WHERE k > 1")
+        updates = [
+            self.add_hits(where),
+            f"UPDATE {self.table} SET hits = hits + (SELECT count(*) + 2 FROM log) {where}",
+            f"UPDATE {self.table} SET hits = hits + 2 {where}",
+        ]
+        return [self.pick(*updates), *self.pick([], ["TRUNCATE log"], [self.insert("log", 2)]), *PAUSE]
+
+    def add_rival(self):
+        self.rival = f"UPDATE {self.table} SET hits = hits + 1 WHERE k <= 2"
+
+
+class RolledBack(Case):
+    """A block that has undone all its work when its rival commits. Nothing of that may show."""
+
+    def transaction(self, seed):
+        self.form, self.may_update, self.is_isolated = "block", True, False
+        self.table = self.pick(self.table, "keyless")
+        start = self.pick(self.definitions(seed), [f"TRUNCATE {self.table} RESTART IDENTITY"])
+        self.undone = [*start, self.insert(self.table, 1), self.write(True)]
+        self.rival_start = self.pick(start, start, self.definitions(seed))
+        return [self.pick(self.write(True), self.insert(self.table, 2)) for _ in range(2)]
+
+    def add_rival(self):
+        self.rival, self.rival_follows = "; ".join([*self.rival_start, self.insert(self.table, 20)]), -1
+
+
+class Searched(Case):
+    """A block that updates a table beside loads of others. The table is so long that the rival's rows are searched
+    for in the background. It finds none, and then runs again."""
+
+    def rows(self, *arguments):
+        return super().rows(*arguments).replace(PAD, "NULL")
+
+    def transaction(self, seed):
+        self.form, self.may_update, self.is_isolated = "block", True, False
+        statements = [f"UPDATE {self.table} SET state = 1 WHERE k <= {self.random.randint(140_000, 160_000)}"]
+        self.setup += ["DROP TABLE IF EXISTS wide, w, x, y, z; CREATE TABLE wide (k int, state int, pad text)"]
+        self.setup += [Case.rows(self, "wide", first, first + 2999) for first in range(0, 30_000, 3000)]
+        for name in "wxyz":
+            load = f"INSERT INTO {name} SELECT k, pad FROM wide"
+            self.setup += [f"CREATE TABLE {name} (k int PRIMARY KEY, pad text)"]
+            self.setup += [f"INSERT INTO {name} SELECT k, {PAD} FROM generate_series(1, 30000, {self.pick(20, 22)}) k"]
+            statements += [f"{load} {REPLACES_PAD[0]}"]
+        return statements
+
+    def add_rival(self):
+        self.rival = self.pick(f"DELETE FROM {self.table}", f"UPDATE {self.table} SET n = 1") + " WHERE state = 1"
+        self.rival_follows, self.sequel = len(self.statements) - 1, (self.rival, CONTENTS)
+
+
 def answers(connection, string):
     cursor = connection.execute(string)
     found = [answer(cursor.pgresult)]
@@ -178,10 +246,13 @@ def or_sqlstate(function, *arguments):
         return error.sqlstate
 
 
-def block(session, statements, pauses):
+def block(session, statements, pauses, undone):
     """The same as `pipeline`, between BEGIN and COMMIT."""
     found = []
     with session.transaction():
+        if undone:
+            session.execute("; ".join(["SAVEPOINT start", *undone, "ROLLBACK TO start"]))
+            pauses[-1]()
         for place, statement in enumerate(statements):
             found += answers(session, statement)
             if place in pauses:
@@ -202,8 +273,13 @@ def run(cluster, session, other, case):
     for it in session, other:
         it.execute(f"SET default_transaction_isolation = '{'serializable' if case.is_isolated else 'read committed'}'")
     if case.form != "string":
-        send = block if case.form == "block" else pipeline
+        send = functools.partial(block, undone=case.undone) if case.form == "block" else pipeline
         told["own"] = or_sqlstate(send, session, case.statements, {case.rival_follows: rival})
+    elif PAUSE[0] in case.statements:
+        running, is_paused = in_background(string), "SELECT 1 FROM pg_stat_activity WHERE application_name = 'paused'"
+        until(lambda: running.done() or other.execute(is_paused).fetchall(), "the string pauses")
+        rival()
+        running.result()
     elif case.rival:
         with cluster.commits_held():
             both = []
@@ -224,33 +300,43 @@ def in_turn(postgres, case, order):
 
     def send(name):
         with postgres.transaction():
-            return answers(postgres, strings[name].replace(*REPLACES))
+            return answers(postgres, strings[name].replace(*REPLACES).replace(*REPLACES_PAD).replace(*NO_PAUSE))
 
     with postgres.transaction(force_rollback=True):
         postgres.execute("; ".join(case.setup))
         for name in order:
             told[name] = or_sqlstate(send, name)
-        return told, answers(postgres, CONTENTS)
+        return told, [answers(postgres, it) for it in case.sequel]
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEAMLINE_TRANSACTION_SEEDS", "1"))))
-@pytest.mark.parametrize("has_rival", [False, True], ids=["alone", "rival"])
-@pytest.mark.parametrize("size, count", [(SMALL, 100), (LARGE, 30)], ids=["small", "large"])
-def test_transactions_come_out_as_in_postgres(launch, postgres, monkeypatch, size, count, has_rival, seed):
+@pytest.mark.parametrize(
+    "kind, size, count, has_rival",
+    [
+        pytest.param(Case, SMALL, 100, False, id="small-alone"),
+        pytest.param(Case, SMALL, 100, True, id="small-rival"),
+        pytest.param(Case, LARGE, 30, False, id="large-alone"),
+        pytest.param(Case, LARGE, 30, True, id="large-rival"),
+        pytest.param(Overtaken, LARGE, 5, True, id="overtaken"),
+        pytest.param(RolledBack, SMALL, 20, True, id="rolled-back"),
+        pytest.param(Searched, LONG, 1, True, id="searched"),
+    ],
+)
+def test_transactions_come_out_as_in_postgres(launch, postgres, monkeypatch, kind, size, count, has_rival, seed):
     monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
-    cluster, differences, refusals = team.set_up(launch(workers=2, memory="128MiB")), [], 0
+    cluster, differences, refusals = team.set_up(launch(workers=1 if size == LONG else 2, memory="128MiB")), [], 0
     # Some orders of large statements are beyond the documented limits. Whatever is refused must change nothing.
     excuses = [CONFLICT] * has_rival + [TOO_LARGE] * (size == LARGE)
     with cluster.connect() as owner, cluster.connect(1) as other, contextlib.closing(postgres.empty_schema()) as theirs:
         sessions = {True: owner, False: team.log_in(cluster, "ana")}
         owner.prepare_threshold = other.prepare_threshold = theirs.prepare_threshold = None
         for number in range(count):
-            case = Case(f"{size} {has_rival} {seed} {number}", size, has_rival)
+            case = kind(f"{size} {has_rival} {seed} {number}", size, has_rival)
             other.execute("; ".join(case.setup))
             told = run(cluster, sessions[case.may_update], other, case)
             refusals += told["own"] in excuses
             told = {name: it for name, it in told.items() if it not in excuses}
-            ours = told, answers(other, CONTENTS)
+            ours = told, [answers(other, it) for it in case.sequel]
             if all(ours != in_turn(theirs, case, order) for order in (told, reversed(told))):
                 differences.append(f"{number}: {case}\n  here: {ours}\n  there: {in_turn(theirs, case, told)}")
     assert not differences, "\n".join(differences)
