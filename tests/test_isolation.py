@@ -1,5 +1,6 @@
 """Under REPEATABLE READ and SERIALIZABLE, strings and lone statements come out as in some serial order."""
 
+import functools
 import itertools
 import threading
 import time
@@ -159,6 +160,52 @@ def test_a_statement_that_could_run_at_once_keeps_the_reads_before_it(cluster):
         assert commits_after(cluster, statements, "FLUSH"), between
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 AS b"
     assert commits_after(cluster, ["SELECT * FROM v", replace, "TRUNCATE q"], "FLUSH")
+
+
+@pytest.mark.parametrize(
+    "start, sqlstate",
+    [
+        ("SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1", "40001"),
+        ("INSERT INTO archive SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1", "40001"),
+        ("SELECT * FROM q; SET atomic_blocks = off", "40001"),
+        ("SET atomic_blocks = off; INSERT INTO archive SELECT * FROM q", "40001"),
+        ("SELECT * FROM q; CREATE MATERIALIZED VIEW new AS SELECT * FROM q", "40000"),
+        ("SELECT * FROM q; CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 1", "40000"),
+        ("CREATE TABLE copy AS SELECT * FROM q; CREATE MATERIALIZED VIEW new AS SELECT * FROM copy", "40000"),
+        ("CREATE TABLE copy AS SELECT * FROM q; SELECT * FROM seamline.views", "40000"),
+        ("INSERT INTO archive SELECT * FROM q; SELECT * FROM v", "40000"),
+    ],
+)
+def test_only_a_flush_makes_a_string_forget_what_it_has_read(launch, start, sqlstate):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE q (n int); CREATE TABLE archive (n int); CREATE TABLE unread (n int)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM archive")
+    for flush, written in ([], "q"), ([], "unread"), (["FLUSH"], "q"):
+        cluster.sql("DROP MATERIALIZED VIEW IF EXISTS new; DROP TABLE IF EXISTS copy; INSERT INTO q VALUES (1)")
+        statements = [*start.split("; "), *flush, "TRUNCATE q"]
+        with cluster.connect() as connection:
+            connection.execute("SET default_transaction_isolation = serializable")
+            pauses = {len(statements) - 2: functools.partial(cluster.sql, f"INSERT INTO {written} VALUES (2)")}
+            told = pipeline(connection, statements, pauses)
+        if (flush, written) == ([], "q"):
+            assert (told, rows(cluster, "SELECT * FROM q")) == (sqlstate, [(1,), (2,)])
+        else:
+            assert isinstance(told, list) and not cluster.sql("SELECT * FROM q"), told
+
+
+def test_a_string_has_no_conflict_with_its_own_earlier_commit(cluster):
+    cluster.sql("CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    turn = "SELECT * FROM t, v; INSERT INTO t SELECT * FROM v; "
+    serializable(cluster, 0, turn * 3 + "ALTER TABLE t ADD m int; SELECT * FROM v; UPDATE t SET m = n")
+    assert rows(cluster, "SELECT m FROM t") == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("guard", ["IF NOT EXISTS", ""])
+def test_a_view_whose_name_is_taken_commits_nothing_before_it(cluster, guard):
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n", "CREATE MATERIALIZED VIEW v AS SELECT 1")
+    with cluster.connect() as connection:
+        told = outcome(connection, f"DELETE FROM t; CREATE MATERIALIZED VIEW {guard} v AS SELECT 1; SELECT 1 / 0")
+    assert (told.sqlstate, cluster.sql("SELECT * FROM t")) == ("22012" if guard else "42P07", [(1,)])
 
 
 @pytest.mark.parametrize("first", ["SELECT 1", "CREATE TABLE other (n int)"])

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from harness import known_issue, patiently, shows_bug, until
+from harness import patiently, until
 from test_backup import seamline
 
 
@@ -25,7 +25,6 @@ def test_a_restore_leaves_no_temporary_table(launch, tmp_path):
     until(lambda: not patiently(copy.sql, "SELECT name FROM seamline.storage"), "its rows are gone")
 
 
-@known_issue("a worker that starts sweeps away a paused one's temporary tables", strict=False)
 def test_a_paused_worker_keeps_its_temporary_tables_while_another_starts(launch):
     cluster = launch(workers=3)
     with cluster.connect(2) as session:
@@ -35,5 +34,4 @@ def test_a_paused_worker_keeps_its_temporary_tables_while_another_starts(launch)
             cluster.restart(cluster.workers[1].name)
             time.sleep(26)
         patiently(cluster.sql, "FLUSH")
-        with shows_bug("55000"):
-            patiently(session.execute, "SELECT * FROM scratch")
+        assert patiently(session.execute, "SELECT * FROM scratch").fetchall() == [(1,)]

@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, outcome, patiently
+from harness import Upstream, in_background, known_issue, outcome, patiently, shows_bug
 from harness.oracle import tags
 
 BODY_BYTES = 2000
@@ -317,3 +317,15 @@ def test_a_string_that_fails_has_not_refreshed_a_followed_table(stack, launch):
     upstream.sql("ALTER TABLE f ADD n int")
     cluster.sql("SET default_transaction_isolation = serializable", "SELECT id FROM f; ALTER TABLE f ADD n int")
     assert cluster.sql("SELECT * FROM f") == [(7, None)]
+
+
+@known_issue("a followed table is copied again as soon as a later statement of the string reads it")
+def test_a_string_that_reads_a_followed_table_and_fails_has_not_refreshed_it(stack, launch):
+    upstream, cluster = stack.enter_context(Upstream()), launch(workers=1)
+    upstream.sql("CREATE TABLE f (id int PRIMARY KEY); INSERT INTO f VALUES (7)")
+    cluster.sql(f"CREATE TABLE f {upstream.source('f')}")
+    with pytest.raises(psycopg.errors.DivisionByZero) as failure:
+        cluster.sql("REFRESH TABLE f; SELECT * FROM f; SELECT 1 / 0")
+    assert cluster.sql("SELECT * FROM f") == [(7,)]
+    with shows_bug():
+        assert not failure.value.diag.message_detail

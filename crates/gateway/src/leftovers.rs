@@ -14,7 +14,7 @@ const DROP_TIMEOUT: Duration = Duration::from_secs(3);
 impl Gateway {
     /// The task that drops the temporary tables of sessions that are gone.
     pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
-        sweep_temporary_schemas(Arc::downgrade(&self.cluster))
+        sweep_temporary_schemas(Arc::downgrade(&self.cluster), self.sessions.clone())
     }
 
     /// Drops the temporary tables of its sessions, which are about to end with the process.

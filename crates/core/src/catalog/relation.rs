@@ -75,6 +75,8 @@ pub struct Relation {
     pub writer_zones: BTreeSet<String>,
     /// The name that its primary key was given, if any: see [`Self::constraint_name`].
     pub key_name: Option<String>,
+    /// If it is a temporary table, the name of its session's worker.
+    pub session_worker: Option<String>,
 }
 
 /// A table's retention.
@@ -162,6 +164,7 @@ impl Relation {
             expiry: None,
             writer_zones: BTreeSet::new(),
             key_name: None,
+            session_worker: None,
         }
     }
 

@@ -101,6 +101,11 @@ pub trait Cluster: Send + Sync {
         Arc::default()
     }
 
+    /// This worker's name, which it keeps through a restart.
+    fn worker_name(&self) -> &str {
+        ""
+    }
+
     /// Lets other workers list and signal this worker's SQL sessions. Only the first call counts.
     fn publish_sessions(&self, _sessions: Arc<dyn Sessions>) {}
 

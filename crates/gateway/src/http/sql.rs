@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use arrow::array::Array;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::HeaderMap;
@@ -12,6 +13,7 @@ use futures::FutureExt;
 use seamline_core::cancel::checkpoint;
 use seamline_core::memory::metered;
 use seamline_core::{Error, Result, SqlState};
+use seamline_sql::Zone;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -135,7 +137,8 @@ impl Answer {
                 }
                 Response::Rows(mut rows) => {
                     let (interrupt, limit) = (rows.interrupt(&interrupt), limit.unwrap_or(usize::MAX));
-                    let fetched = interrupt.guard(self.fetch(&mut rows, statement.tag(), limit)).await;
+                    let fetched =
+                        interrupt.guard(self.fetch(&mut rows, statement.tag(), limit, session.settings().zone())).await;
                     fetched.map_err(|error| rows.failure(error))?
                 }
                 _ => return Err(SqlState::NOT_SUPPORTED.error("COPY needs a PostgreSQL client, such as psql")),
@@ -148,7 +151,7 @@ impl Answer {
         }
     }
 
-    async fn fetch(&mut self, rows: &mut Rows, tag: &str, limit: usize) -> Result<Outcome> {
+    async fn fetch(&mut self, rows: &mut Rows, tag: &str, limit: usize, zone: Zone) -> Result<Outcome> {
         let mut outcome =
             Outcome { columns: rows.fields.iter().map(|it| it.name.clone()).collect(), ..Outcome::default() };
         'batches: while let Some(batch) = rows.next(usize::MAX).await? {
@@ -157,8 +160,11 @@ impl Answer {
                 if outcome.truncated {
                     break 'batches;
                 }
-                let cells =
-                    rows.fields.iter().zip(batch.columns()).map(|(field, column)| field.ty.to_text(column, row));
+                let cells = rows.fields.iter().zip(batch.columns()).map(|(field, column)| {
+                    let mut text = column.is_valid(row).then(String::new)?;
+                    field.ty.print_in(zone, column, row, &mut text);
+                    Some(text)
+                });
                 let cells: Vec<_> = cells.collect();
                 self.bytes += size_of_val(&cells)
                     + size_of_val(&cells[..])

@@ -6,13 +6,16 @@
 //! > An isolated transaction commits only if all its reads would still give the same rows.
 //!
 //! A statement that is alone and has no query needs none of this, as the rows' owners run it whole.
+//!
+//! Only a `FLUSH` or a `COMMIT` has a string's reads forgotten. At any other commit they become its [earlier reads](super::held::EarlierReads).
 
 use std::sync::Arc;
 
+use seamline_core::Result;
 use seamline_core::cluster::{Command, Snapshot};
-use seamline_core::{Result, SqlState};
 use seamline_sql::Statement;
 
+use super::held::builds_a_view;
 use super::pin::Pin;
 use super::{Block, Planned, Session};
 
@@ -24,7 +27,7 @@ impl Session {
     }
 
     /// Begins the read set if a statement needs one, and pins or lets go of its `snapshot`.
-    pub(super) fn isolate(
+    pub(super) async fn isolate(
         &mut self,
         Planned { statement, binding, .. }: &Planned,
         tag: &str,
@@ -37,17 +40,22 @@ impl Session {
         let is_outside = self.block() == Block::Outside;
         if !(self.is_in_isolated_string() || is_outside && queries && writes) {
             return Ok(());
-        } else if !self.holds_changes() && !self.settings.atomic_blocks() {
-            let message = "a write with a query can't be REPEATABLE READ or SERIALIZABLE while atomic_blocks is off";
-            return Err(SqlState::NOT_SUPPORTED.error(message));
+        }
+        if self.transaction().held.is_empty() && tag == "FLUSH" {
+            (self.transaction().held.reads, self.transaction().earlier_reads) = Default::default();
+        } else if self.transaction().held.is_empty() && builds_a_view(statement, snapshot.catalog()) {
+            Box::pin(self.set_reads_aside(snapshot.catalog())).await?;
+            if let Statement::CreateView(Command::Replace(view)) = statement
+                && let Some((old, _)) = snapshot.catalog().find(&view.name)
+            {
+                self.transaction().earlier_reads.forget(snapshot.catalog(), |id| id == old);
+            }
         }
         let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());
         if queries {
             transaction.held.note_names(binding, transaction.savepoints_made);
         } else if writes {
             transaction.held.reads.get_or_insert_default();
-        } else if transaction.held.is_empty() && parts_a_string(statement, tag) {
-            transaction.held.reads = None;
         }
         // Its rows may be staged, and those are in no earlier epoch.
         if is_outside && (writes || matches!(statement, Statement::CreateTableAs(..)) || transaction.held.has_rows()) {
@@ -56,14 +64,5 @@ impl Session {
             transaction.pin.get_or_insert_with(|| Pin::new(snapshot.clone(), lifetime)).is_confirmed = true;
         }
         Ok(())
-    }
-}
-
-/// Whether the statements before and after this one are two transactions.
-fn parts_a_string(statement: &Statement, tag: &str) -> bool {
-    match statement {
-        Statement::CreateView(Command::Create { relation, .. }) => relation.index().is_none(),
-        Statement::CreateView(_) => true,
-        _ => tag == "FLUSH",
     }
 }

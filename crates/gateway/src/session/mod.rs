@@ -34,7 +34,6 @@ use arrow::array::{ArrayRef, RecordBatch};
 use seamline_connectors::Vault;
 use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
-use seamline_core::catalog::name::split;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::login::Login;
 use seamline_core::memory::Account;
@@ -436,7 +435,7 @@ impl Session {
                 drop(snapshot);
                 self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
-            // A string has committed what precedes a view, but not what precedes an index.
+            // A string has committed what precedes a new view, but not what precedes an index.
             Statement::CreateView(command) if is_in_block || !self.transaction().held.is_blank() => {
                 drop(snapshot);
                 interrupt.guard(Box::pin(self.hold_view(command.bound(binding)))).await?;
@@ -493,8 +492,9 @@ impl Session {
             Statement::Subscribe(subscription) => return interrupt.guard(self.subscribe(subscription, snapshot)).await,
             Statement::Verify(verification) => {
                 let fields = verification.fields().to_vec();
-                let (verdict, batches) =
-                    interrupt.guard(self.evaluate(verification.run(self.cluster.clone(), snapshot))).await?;
+                let censor = interrupt.guard(async { Ok(Box::new(self.censor().await)) }).await?;
+                let verifying = verification.run(self.cluster.clone(), snapshot, censor);
+                let (verdict, batches) = interrupt.guard(self.evaluate(verifying)).await?;
                 self.notice(verdict);
                 return Ok(Rows::new(fields, batches, None));
             }
@@ -603,9 +603,9 @@ impl Session {
 
     /// Whether the change of the statement that is running is held, until `COMMIT` or the end of the request.
     fn holds_changes(&self) -> bool {
-        let held = self.transaction.as_ref().map(|transaction| &transaction.held);
-        let is_alone = self.is_last && self.block() != Block::Open && held.is_none_or(|it| it.is_blank());
-        held.is_some_and(|it| !it.is_empty()) || self.settings.atomic_blocks() && !is_alone
+        let (transaction, is_alone) = (self.transaction.as_ref(), self.is_last && self.block() != Block::Open);
+        let is_atomic = self.settings.atomic_blocks() || transaction.is_some_and(Transaction::is_isolated);
+        transaction.is_some_and(|it| !it.held.is_blank() || !it.earlier_reads.is_empty()) || is_atomic && !is_alone
     }
 
     /// Whether a command is carried out even while changes are held.
@@ -692,14 +692,14 @@ impl Session {
 
     async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Planned, Arc<dyn Snapshot>)> {
         COUNTERS.statements.inc();
-        let ((planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
+        let ((mut planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         if !planned.statement.only_reads() {
             self.transaction().allow_write(tag)?;
             if let Statement::CreateTableAs(relation, _) | Statement::Command(Command::Create { relation, .. }) =
-                &planned.statement
+                &mut planned.statement
             {
-                self.temporary.note_creation(split(&relation.name).0);
+                self.temporary.note_creation(relation);
             }
             self.declare_zone(&planned.statement, snapshot.catalog()).await?;
         }

@@ -1,23 +1,21 @@
 //! Temporary tables. They are ordinary tables, in a schema that only their session can name, and that is dropped as it ends.
 //!
-//! A worker that dies leaves its sessions' schemas behind, and so does a backup. The next worker to start sweeps those away, or
-//! the next session that has a temporary table; or else any worker, after a long time.
+//! A worker that dies leaves its sessions' schemas behind, and so does a backup. Only a worker of the same name knows for sure that
+//! such a session has ended, so it drops them as it starts. Any other can't tell death from a pause, and waits for a long time.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use seamline_core::catalog::Definition;
 use seamline_core::catalog::name::{TEMPORARY, is_temporary, split};
-use seamline_core::cluster::{Cluster, Command};
+use seamline_core::catalog::{Definition, Relation};
+use seamline_core::cluster::{Cluster, Command, Sessions};
 use seamline_core::{Catalog, Result, SqlState};
 
 use super::recovery::persist;
 
-/// How long a session must be missing before its schema is swept. Its worker may only have been slow to answer.
-const GRACE: Duration = Duration::from_secs(20);
-/// The same where nothing suggests that it has ended. A paused worker's sessions keep their tables for this long.
-const LONG_GRACE: Duration = Duration::from_secs(600);
+/// How long a session must be missing before another worker sweeps its schema. Its own may only be paused.
+const GRACE: Duration = Duration::from_secs(600);
 
 /// One session's schema for temporary tables, which is created with the first of them.
 pub struct TemporarySchema {
@@ -34,10 +32,10 @@ impl TemporarySchema {
         Self { cluster, name: format!("{TEMPORARY}{pid}"), may_exist: false, has_existed: false }
     }
 
-    /// Must be called before a statement creates a relation in a `schema`.
-    pub fn note_creation(&mut self, schema: &str) {
-        if schema == self.name && !std::mem::replace(&mut self.may_exist, true) {
-            tokio::spawn(sweep(Arc::downgrade(&self.cluster), GRACE));
+    /// Must be called before a statement creates a `relation`.
+    pub fn note_creation(&mut self, relation: &mut Relation) {
+        if split(&relation.name).0 == self.name {
+            (self.may_exist, relation.session_worker) = (true, Some(self.cluster.worker_name().into()));
         }
     }
 
@@ -102,11 +100,15 @@ async fn drop_schema(cluster: &dyn Cluster, name: &str) -> Result<()> {
     persist(|| cluster.command(command.clone())).await.map(drop)
 }
 
-/// The committed temporary schemas, each with its session's process id.
+/// The process id of a temporary schema's session.
+fn pid_of(schema: &str) -> Option<i32> {
+    schema.strip_prefix(TEMPORARY)?.parse().ok()
+}
+
+/// The committed temporary schemas, each with that.
 async fn schemas(cluster: &dyn Cluster) -> Result<Vec<(String, i32)>> {
     let catalog = persist(|| cluster.snapshot()).await?.catalog().clone();
-    let all = catalog.schemas().filter(|name| is_temporary(name));
-    Ok(all.filter_map(|name| Some((name.into(), name[TEMPORARY.len()..].parse().ok()?))).collect())
+    Ok(catalog.schemas().filter_map(|name| Some((name.into(), pid_of(name)?))).collect())
 }
 
 /// Drops the temporary schemas of the sessions with these `pids`.
@@ -119,10 +121,20 @@ pub async fn drop_temporary_schemas(cluster: &dyn Cluster, pids: &[i32]) -> Resu
     Ok(())
 }
 
-/// Drops the temporary schemas whose sessions are gone, and still are after a `grace` period.
-async fn sweep(cluster: Weak<dyn Cluster>, grace: Duration) -> Option<()> {
+/// Drops the temporary schemas that an earlier run of this worker has left, given its `own` sessions.
+async fn drop_leftovers(cluster: Weak<dyn Cluster>, own: &dyn Sessions) -> Option<()> {
+    let cluster = cluster.upgrade()?;
+    let catalog = persist(|| cluster.snapshot()).await.ok()?.catalog().clone();
+    let tables = catalog.iter().filter(|(_, it)| it.session_worker.as_deref() == Some(cluster.worker_name()));
+    let (mut pids, open) = (Vec::from_iter(tables.filter_map(|(_, it)| pid_of(split(&it.name).0))), own.list());
+    pids.retain(|&pid| open.iter().all(|it| it.pid != pid));
+    drop_temporary_schemas(&*cluster, &pids).await.ok()
+}
+
+/// Drops the temporary schemas whose sessions are missing, and still are after the [`GRACE`].
+async fn sweep(cluster: Weak<dyn Cluster>) -> Option<()> {
     let mut orphans = Vec::from_iter(schemas(&*cluster.upgrade()?).await.ok()?.into_iter().map(|(_, pid)| pid));
-    for pause in [Duration::ZERO, grace] {
+    for pause in [Duration::ZERO, GRACE] {
         if !orphans.is_empty() {
             tokio::time::sleep(pause).await;
             let cluster = cluster.upgrade()?;
@@ -134,10 +146,10 @@ async fn sweep(cluster: Weak<dyn Cluster>, grace: Duration) -> Option<()> {
 }
 
 /// Sweeps as a worker starts, and then for as long as it runs.
-pub async fn sweep_temporary_schemas(cluster: Weak<dyn Cluster>) {
-    let mut grace = GRACE;
+pub async fn sweep_temporary_schemas(cluster: Weak<dyn Cluster>, own: Arc<dyn Sessions>) {
+    drop_leftovers(cluster.clone(), &*own).await;
     while cluster.strong_count() > 0 {
-        sweep(cluster.clone(), std::mem::replace(&mut grace, LONG_GRACE)).await;
-        tokio::time::sleep(LONG_GRACE).await;
+        sweep(cluster.clone()).await;
+        tokio::time::sleep(GRACE).await;
     }
 }

@@ -85,7 +85,7 @@ impl Session {
             let mut planned = planned?;
             self.authorize(&planned, &catalog, snapshot.catalog()).await?;
             self.transaction().held.admit(&planned.statement, parsed.tag(), &catalog)?;
-            self.isolate(&planned, parsed.tag(), &snapshot)?;
+            self.isolate(&planned, parsed.tag(), &snapshot).await?;
             if matches!(planned.statement, Statement::Command(Command::AdoptSources)) && !self.has_read_its_epoch() {
                 let deadline = *adopting_deadline.get_or_insert_with(|| Instant::now() + MAX_DETACHING);
                 if timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await != Ok(false) {

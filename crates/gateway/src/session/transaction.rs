@@ -16,7 +16,7 @@ use seamline_sql::TransactionMode;
 use tokio::time::Instant;
 
 use super::Block;
-use super::held::Held;
+use super::held::{EarlierReads, Held};
 use super::pin::Pin;
 use super::settings::{Settings, on_or_off};
 
@@ -52,6 +52,7 @@ pub struct Transaction {
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
     pub held: Held,
+    pub earlier_reads: EarlierReads,
     pub savepoints: Vec<Savepoint>,
     /// How many savepoints it has made, with those that are gone. This dates its cursors and portals.
     pub savepoints_made: usize,
@@ -96,6 +97,7 @@ impl Transaction {
             settings_before: settings.clone(),
             pin: None,
             held: Held::default(),
+            earlier_reads: EarlierReads::default(),
             savepoints: Vec::new(),
             savepoints_made: 0,
         }

@@ -452,6 +452,10 @@ impl Cluster for Worker {
         self.0.patiently(|| self.0.listed_scans()).await
     }
 
+    fn worker_name(&self) -> &str {
+        &self.0.me.name
+    }
+
     fn publish_sessions(&self, sessions: Arc<dyn Sessions>) {
         let _ = self.0.sessions.set(sessions);
     }

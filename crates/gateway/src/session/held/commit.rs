@@ -24,7 +24,7 @@ use super::bulk::too_large;
 use super::draft::Draft;
 use super::spill::Spill;
 use super::write_set::{Finished, WriteSet};
-use super::{Change, Held, refusal};
+use super::{Change, EarlierReads, Held, refusal};
 use crate::guard::{compute, out_of_line};
 use crate::session::load::Staging;
 use crate::session::{Block, Interrupt, Session};
@@ -96,7 +96,7 @@ impl Session {
     /// Commits the changes of a request that is about to end, unless they are a block's.
     pub async fn commit_request(&mut self, interrupt: &Interrupt) -> Result<()> {
         if self.block() == Block::Outside && self.transaction.as_ref().is_some_and(|it| !it.held.is_empty()) {
-            out_of_line(|| self.release(interrupt)).await
+            out_of_line(|| self.release(false, interrupt)).await
         } else {
             Ok(())
         }
@@ -108,18 +108,20 @@ impl Session {
             return Err(error);
         };
         // A block takes along the changes of the string that began it. It can let go of them only while it has done nothing.
-        if transaction.held.is_in_block || transaction.pin.as_ref().is_some_and(|pin| pin.is_used) {
+        let has_read = transaction.pin.as_ref().is_some_and(|pin| pin.is_used);
+        if transaction.held.is_in_block || transaction.block != Block::Outside && has_read {
             return Err(if error.state == SqlState::POSTPONED { refusal(&error.message) } else { error });
         }
         let block = std::mem::replace(&mut transaction.block, Block::Outside);
         transaction.pin = None;
-        let released = self.release(interrupt).await;
+        let released = self.release(true, interrupt).await;
         self.transaction().block = block;
         released
     }
 
     /// Makes the changes that the transaction has held. It then holds none, whether or not that succeeds.
-    pub(in crate::session) async fn release(&mut self, interrupt: &Interrupt) -> Result<()> {
+    /// If this `is_early`, its string goes on.
+    pub(in crate::session) async fn release(&mut self, is_early: bool, interrupt: &Interrupt) -> Result<()> {
         let mut held = take(&mut self.transaction().held);
         if held.is_empty() {
             return Ok(());
@@ -131,7 +133,7 @@ impl Session {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
-        let checks = interrupt.guard(self.checks_of_reads(&mut held, &committed)).await?;
+        let (checks, earlier_reads) = interrupt.guard(self.checks_of_reads(&mut held, &committed, is_early)).await?;
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
             _ if held.commands == 0 => self.release_writes(&mut held, checks, committed, interrupt).await,
@@ -144,8 +146,14 @@ impl Session {
                 let message = format!("{}; but some of the statements before it have been committed", error.message);
                 return Err(SqlState::OUTCOME_UNKNOWN.error(message));
             }
+            Err(error) if error.state == SqlState::CONFLICT && !self.transaction().earlier_reads.is_empty() => {
+                let (reads, cluster) = (self.transaction().earlier_reads.clone(), self.cluster.clone());
+                let explaining = async move { Err(reads.explain(error, cluster.snapshot().await?).await) };
+                return interrupt.guard(self.evaluate(explaining)).await;
+            }
             Err(error) => return Err(error),
         }
+        self.transaction().earlier_reads = earlier_reads;
         let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
         let sources =
             held.copied_tables().filter_map(|id| Some((name(id)?, id.provisional_place().is_some()))).collect();
@@ -155,22 +163,45 @@ impl Session {
         self.await_indexes(indexes, interrupt).await
     }
 
+    /// Has a string that holds no changes go on with a blank slate, but for the checks of what it has read.
+    pub(in crate::session) async fn set_reads_aside(&mut self, committed: &Arc<Catalog>) -> Result<()> {
+        let mut held = take(&mut self.transaction().held);
+        self.transaction().earlier_reads = self.checks_of_reads(&mut held, committed, true).await?.1;
+        Ok(())
+    }
+
     /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
-    /// others could have seen, might as well have run then.
-    async fn checks_of_reads(&self, held: &mut Held, committed: &Arc<Catalog>) -> Result<Transaction> {
-        let Some(reads) = held.reads.take() else { return Ok(Transaction::default()) };
-        let catalog = held.catalog(committed).await?;
-        let is_untouched = |(id, it): (_, &Arc<Relation>)| {
-            it.is_staging
-                || catalog.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it) && !held.has_changed(id)
-        };
-        if reads.is_of_one_epoch() && committed.iter().all(is_untouched) {
-            return Ok(Transaction::default());
+    /// others could have seen, might as well have run then. If its commit `is_early`, also what the later ones must check.
+    async fn checks_of_reads(
+        &mut self,
+        held: &mut Held,
+        committed: &Arc<Catalog>,
+        is_early: bool,
+    ) -> Result<(Transaction, EarlierReads)> {
+        let mut earlier = self.transaction().earlier_reads.clone();
+        if held.reads.is_none() && earlier.is_empty() {
+            return Ok(Default::default());
         }
-        let (reads, binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
+        let (reads, catalog) = (held.reads.take().unwrap_or_default(), held.catalog(committed).await?);
+        let is_touched = |id| {
+            let is_same = |it| catalog.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it);
+            committed.get(id).is_some_and(|it| !it.is_staging && (!is_same(it) || held.has_changed(id)))
+        };
+        let needs_checks = !reads.is_of_one_epoch() || committed.iter().any(|(id, _)| is_touched(id));
+        if !needs_checks && !is_early {
+            return Ok(Default::default());
+        }
+        let (mut reads, mut binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
+        let own = reads.len();
+        earlier.add_to(&mut reads, &mut binding);
+        earlier.extend(&reads[..if is_early { own } else { 0 }], committed);
+        earlier.forget(committed, is_touched);
+        if !needs_checks {
+            return Ok((Transaction::default(), earlier));
+        }
         let has_view = reads.iter().any(|it| committed.get(it.read.relation).is_some_and(|it| it.view().is_some()));
         let command = has_view.then(|| Box::new(self.with_rights(Command::Together(Vec::new()))));
-        Ok(Transaction { binding, reads, command, ..Transaction::default() })
+        Ok((Transaction { binding, reads, command, ..Transaction::default() }, earlier))
     }
 
     async fn release_writes(

@@ -83,7 +83,11 @@ impl ReadSet {
         let Reads { exact, whole, commits, binding, .. } = std::mem::take(&mut *self.0.lock());
         let (mut all, mut bytes_left) = (Vec::new(), Claim::max_bytes());
         for (epoch, read) in exact {
-            all.push(Seen { digest: digest(&commits[&epoch], &read, &mut bytes_left).await, read, epoch });
+            let digest = match commits[&epoch].snapshot() {
+                Ok(commit) => digest(&*commit, &read, &mut bytes_left).await,
+                Err(_) => None,
+            };
+            all.push(Seen { digest, read, epoch });
         }
         for (relation, epoch) in whole {
             let read = Read { relation, selection: Default::default(), columns: Vec::new() };
@@ -94,8 +98,8 @@ impl ReadSet {
 }
 
 /// The digest of a read's rows, if they can all be read and fit in `bytes_left`. That bounds the work of the epoch that compares them.
-async fn digest(commit: &Pin, read: &Read, bytes_left: &mut usize) -> Option<Digest> {
-    let mut batches = stream::select_all(commit.snapshot().ok()?.read(read.clone()).await.ok()?);
+pub(super) async fn digest(commit: &dyn Snapshot, read: &Read, bytes_left: &mut usize) -> Option<Digest> {
+    let mut batches = stream::select_all(commit.read(read.clone()).await.ok()?);
     let (mut digest, mut left) = (Digest::default(), *bytes_left);
     while let Some(batch) = batches.try_next().await.ok()? {
         let rows = Changes::of(&batch, 1);

@@ -15,7 +15,7 @@ use super::dml::DmlExecutor;
 use super::overlay::Overlay;
 use super::read_set::ReadSet;
 use super::table::Table;
-use super::views::AFTER_A_VIEW;
+use super::views::{AFTER_A_VIEW, builds_a_view};
 use super::write_set::{MAX_BULK_FORMS, WriteSet};
 use super::{Change, Held, refusal};
 use crate::session::{Block, Place, Session};
@@ -46,8 +46,8 @@ impl Held {
             }
             Statement::Command(Command::HoldCommits(true)) if self.is_implicit => ("hold commits", false),
             Statement::CreateView(Command::Create { .. }) if !self.is_implicit && has_view => (AFTER_A_VIEW, true),
-            Statement::CreateView(Command::Create { relation, .. })
-                if !self.is_implicit || relation.index().is_some() =>
+            Statement::CreateView(Command::Create { .. })
+                if !self.is_implicit || !builds_a_view(statement, catalog) =>
             {
                 return Ok(());
             }

@@ -10,6 +10,7 @@ use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{Relation, name};
 use seamline_core::cluster::Command;
 use seamline_core::{Catalog, Error, Result, SqlState};
+use seamline_sql::Statement;
 
 use super::{Change, Held, refusal};
 use crate::session::create_view::beside_commit;
@@ -19,6 +20,16 @@ use crate::session::{Block, Interrupt, Session};
 
 /// What a transaction can't do while its [only change](Held::sole_view) is a view.
 pub(super) const AFTER_A_VIEW: &str = "read or change anything after it has created a materialized view or an index";
+
+/// Whether a statement builds a materialized view, and so has a string's earlier changes committed. One whose name is taken doesn't.
+pub fn builds_a_view(statement: &Statement, catalog: &Catalog) -> bool {
+    match statement {
+        Statement::CreateView(Command::Create { relation, .. }) => {
+            relation.index().is_none() && catalog.find(&relation.name).is_none()
+        }
+        other => matches!(other, Statement::CreateView(_)),
+    }
+}
 
 impl Held {
     /// The creation of a view or an index, if that is all that a block has done. Its `COMMIT` would simply pass that on.
@@ -41,17 +52,22 @@ impl Held {
 }
 
 impl Session {
-    /// Holds a block's creation of a view, or any transaction's of an index.
+    /// Holds a block's creation of a view, or any transaction's of an index or of a view whose name is taken.
     pub(in crate::session) async fn hold_view(&mut self, mut command: Command) -> Result<()> {
         if self.transaction().held.is_blank() {
             return self.hold_change(Change::CreateView(command)).await;
         }
-        if self.block() == Block::Outside && !self.settings.background_ddl() {
-            let name = command.created_mut().expect("a command that creates an index").name.clone();
+        if self.block() == Block::Outside {
+            let name = command.created_mut().expect("a command that creates a relation").name.clone();
             let commit = self.snapshot().await?;
-            let held = &mut self.transaction().held;
-            if held.catalog(commit.catalog()).await?.find(&name).is_none() {
-                held.indexes.push(name);
+            match self.transaction().held.catalog(commit.catalog()).await?.find(&name) {
+                Some((id, namesake)) => {
+                    // Later statements are to find it ready.
+                    self.transaction().pin.take_if(|_| !namesake.is_ready());
+                    command = command.bound(Binding::from_iter([Premise::Named(id, name)]));
+                }
+                None if self.settings.background_ddl() => {}
+                None => self.transaction().held.indexes.push(name),
             }
         }
         command = self.stage_view(command).await?;
