@@ -22,7 +22,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table said `running` for a minute after a partition's leader had fallen silent](kafka-leader-fell-silent.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
-- [A Kafka tombstone that compaction removes before it is read leaves its row](tombstone-compacted-away.md)
+- [A Kafka tombstone that compaction removed before it was read left its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
@@ -58,6 +58,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)
 - [A client that paused got a needless `53200`](paused-client-paid-for-capacity.md)
+- [A client whose machine had vanished kept its epoch](vanished-client-kept-its-epoch.md)
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
@@ -75,6 +76,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
+- [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
@@ -98,6 +100,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join never ended, and kept pausing merges](join-without-end.md)
 - [A join of ten rows waited for another view's long backfill](small-join-waited-for-an-index.md)
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
+- [A jump of the leader's clock changed views after a drain](leaders-jump-after-a-drain.md)
 - [A kept search missed spilled rows](search-missed-spilled-rows.md)
 - [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
@@ -109,6 +112,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A load entered `_temporary`, or took a folder's marker for a file](loads-took-the-wrong-files.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
+- [A lone worker's slow clock lost rows to a retention](lone-slow-clock-lost-rows.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
@@ -144,6 +148,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replacement waited for an unrelated one](replacements-took-turns.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
+- [A replica added its backup to the original's](replica-added-its-backups.md)
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
@@ -242,6 +247,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
+- [A worker that woke to a restored log served an old epoch](worker-woke-to-an-old-log.md)
+- [A worker whose reads failed after their first byte stopped all commits](probe-read-only-one-byte.md)
 - [A worker with another key took a database's tables down, also after it had left](password-replaced-under-another-key.md)
 - [A worker with slow uploads stayed in while its epochs spilled](slow-spills-went-unmeasured.md)
 - [A worker without the store was taken back during a slow commit](stranded-worker-taken-back.md)
@@ -327,6 +334,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Many views, or many flows, took a worker past its memory in one epoch](views-output-added-up.md)
 - [Merges and backfills took the epochs' cores](background-work-shared-the-epochs-cores.md)
 - [Names that were swapped between two checks gave a table wrong values](names-swapped-between-checks.md)
+- [New views waited for an index whose builder waited for a trailing view](index-awaited-behind-a-trailing-view.md)
 - [No garbage was deleted from a bucket that answers `DeleteObjects` with 404](bulk-deletes-answered-with-404.md)
 - [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
 - [Of two workers, a broken one stayed in during the other's probation](no-witness-during-a-probation.md)
@@ -343,6 +351,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
+- [One spare whose read hung ended all mending of spares](hung-spare-ended-the-scrub.md)
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
@@ -383,6 +392,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
+- [The alert on staleness ended when the leader changed in a stall](alert-ended-with-its-leader.md)
+- [The alert was silent while a followed table lagged](alert-ignored-a-sources-lag.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
 - [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
@@ -416,6 +427,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two clusters on one store deleted each other's objects](two-logs-on-one-store.md)
 - [Two expressions that print alike were taken for one](expressions-that-print-alike.md)
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
+- [Two of four workers that lost the store stopped commits for 21 s](half-of-the-workers-stopped-commits.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)
