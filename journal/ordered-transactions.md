@@ -62,7 +62,15 @@ Its first seed has 260 transactions, in four tests of under 40 s each. On `586a2
 - rows that were replaced without the right to `UPDATE`.
 
 On `c3fd426b` they find the dropped checks of free keys, and the needless refusals. The first of those finds needed a rule that pairs a large `UPDATE` with a `DELETE`, as pure chance missed it.
-That seed still misses the large `UPDATE ... FROM` that skipped rows, and the serial numbers after `ROLLBACK TO`. Its tables are too small for background searches. Each of those has a test of its own.
+Chance also missed three bugs, which each need a rival at one exact moment. So three more kinds of case fix that moment, and draw the rest. Each finds its bug on `586a21a3`:
+
+| kind | the rival commits | found |
+| --- | --- | --- |
+| overtaken | after a large write was counted, and before its answer is sent | the `UPDATE ... FROM` that skipped rows, in 2 of 5 cases |
+| rolled back | just after a `ROLLBACK TO` | repeated serial numbers, in 5 of 20 |
+| searched | just before and after a block with bulk loads | the kept search that missed rows, in its one case |
+
+The last has little room for chance. With loaded rows of 400 bytes it found nothing, in any of the sizes that we tried; with 4,000 it does.
 
 The first build of the read set noted nothing before a transaction's first change, as an early return skipped the wrapper. Seven tests failed on it.
 A later one missed the query of an `INSERT` on its own table. The fuzzer has no such statement; counters under load showed it, and it now has a test.

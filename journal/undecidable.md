@@ -69,3 +69,22 @@ Writing in steps would show rows of no epoch, and switching the checks off takes
 
 PostgreSQL has one search path for tables, functions and operators. So a trigger can't find its tables in a schema without also finding a stranger's overloads there.
 Temporary views of those tables would be found alone, but would keep their owners from altering or dropping them while the sink is connected. That was not built either.
+
+## What earlier releases didn't store
+
+`tests/test_left_by_releases.py` makes each of these with the old binaries.
+
+| case | one history | another, with the same store |
+| --- | --- | --- |
+| A plain view ends in `interval(0) '...'` | The literal was `'1 day'`. | It was `'2 days'`. The test searches the store for it in vain. A read now says to create the view again. |
+| `*` on a system view, in a subquery, in a store of `586a21a3` | The first release made the view, and `*` lacked the newer columns. | `586a21a3` made it, with them. It stored neither the columns nor the release, and the view is as wide either way. |
+| A batch under an offset of the first release | The producer resends what was never acknowledged, and must be let through. | It has lost count, and sends other rows. No digest was kept. |
+
+For the last, the table can't stand in for a digest: a true repeat's rows may have been replaced, deleted or expired since. Refusing every such batch would stop each producer that has one in flight
+at the upgrade, and each that replays its input from the start. Both releases' guides allow those.
+
+## A refresh that its string reads
+
+This one is possible, and was not built. A read after `REFRESH TABLE` needs the new copy, which takes many commits. To undo that, the copy would have to go to a staging table with a slot of its own,
+and be handed over at the commit. Refusing the read, as for a Kafka table, would break `TRUNCATE log; REFRESH TABLE f; INSERT INTO log SELECT * FROM f`, which the last release takes.
+What remains after a failure is a table that equals its upstream, and the error says so.

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import json
+import urllib.request
 
 import asyncpg
 import psycopg
@@ -226,3 +228,9 @@ def test_read_only_ends_with_its_savepoint(cluster, oracle):
 def test_every_kind_of_row_lock_is_refused_as_not_built(cluster, lock):
     with cluster.connect() as connection:
         assert outcome(connection, f"SELECT 1 FROM pg_class FOR {lock}").sqlstate == "0A000"
+
+
+def test_http_prints_times_in_the_sessions_zone(cluster):
+    body = json.dumps({"sql": "SET TimeZone = 'Asia/Tokyo'; SELECT timestamptz '2020-01-01 00:00+00', NULL"}).encode()
+    request = urllib.request.Request(f"{cluster.workers[0].http}/api/sql", body, {"content-type": "application/json"})
+    assert json.load(urllib.request.urlopen(request))["results"][1]["rows"] == [["2020-01-01 09:00:00+09", None]]

@@ -293,6 +293,18 @@ def test_a_revoke_holds_for_a_table_that_was_dropped_and_created_again(cluster):
         ana.execute("SELECT * FROM orders")
 
 
+def test_verify_quotes_no_reject_to_a_reader_of_the_view(cluster, mock):
+    mock.send("t", [{"id": 1, "salary": 1}])
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, salary int) {mock.source('t')}")
+    cluster.sql("CREATE MATERIALIZED VIEW ids AS SELECT id FROM t", "GRANT SELECT ON ids TO ana")
+    mock.send("t", [{"id": 2, "salary": "hidden"}])
+    until(lambda: cluster.sql("SELECT * FROM t_rejected"), "it is rejected")
+    ana, heard = team.log_in(cluster, "ana"), []
+    ana.add_notice_handler(lambda notice: heard.append(notice.message_primary))
+    ana.execute("VERIFY MATERIALIZED VIEW ids")
+    assert "both fail" in str(heard) and "hidden" not in str(heard)
+
+
 def first_epoch(session, what):
     session.execute(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {what}")
     epoch = session.execute("FETCH 1 c").fetchone()[0]

@@ -131,6 +131,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A page held several very large rows to give one](pages-held-needless-large-rows.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
+- [A pause cost a session its temporary tables](pause-cost-temporary-tables.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A plain `CREATE USER` could read everything](new-user-read-everything.md)
 - [A plain view whose owner lacked a right stopped even an admin above it](plain-view-beneath-a-materialized-one.md)
@@ -160,6 +161,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
+- [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
@@ -205,6 +207,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
+- [A subscriber got changes from a time without its right](history-through-a-role-or-a-view.md)
 - [A subscriber resumed across renamed columns, and wasn't told](resumed-across-renamed-columns.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
@@ -260,6 +263,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
+- [After tables were swapped back, the older Flight token won](token-after-a-swap-back.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
@@ -269,6 +273,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An export misreported its outcome](export-outcomes.md)
 - [An object whose reads hung after their first bytes stopped all commits](read-that-hung-halfway.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
+- [An open block got back a revoked `USAGE`, or lost a right that it had](usage-came-back-by-name.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
 - [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
@@ -380,6 +385,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
+- [Some valid statements got errors](valid-statements-with-wrong-errors.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Sound workers were left out in a cascade](cascade-of-suspicion.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
@@ -467,6 +473,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
+- [`VERIFY` quoted a rejected value, and `/api/sql` ignored the time zone](verify-quoted-a-reject.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [`age(date)` was an hour off where the zone skipped midnight](age-of-a-skipped-midnight.md)
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)

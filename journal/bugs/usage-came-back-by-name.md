@@ -1,0 +1,8 @@
+# An open block got back a revoked `USAGE`, or lost a right that it had
+
+- **Showed as.** A block read on once another schema had taken the name. Another got `42501` on a dropped table, after an unrelated revocation.
+- **Found by.** A tester of rights, a model.
+- **Cause.** Schemas had no ids, and replacements no record. So renames were guessed, and any newer object's revocations counted.
+- **Fix.** Each object has an identity that outlasts renames and replacements (`core/catalog/access_history.rs`). Only the revocations of dropped objects are ever forgotten.
+- **Cost.** Format 30, and one more definition. After 4,096 of those within one block, its read of a dropped object gets `72000`.
+- **Tests.** `test_revoked_usage.py`, and the tests of dropped tables in `test_revocation.py`.
