@@ -12,7 +12,9 @@ from harness.loads import USUAL, hashed
 
 LONG = [
     pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS"),
-    known_issue("a finite load that is paced at twice the capacity for over 12 s makes its table's views trail", strict=False),
+    known_issue(
+        "a finite load that is paced at twice the capacity for over 12 s makes its table's views trail", strict=False
+    ),
 ]
 
 
