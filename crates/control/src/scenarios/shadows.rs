@@ -81,6 +81,16 @@ fn a_view_starts_again_unseen_if_clearly_more_changes_wait_than_its_inputs_have_
 }
 
 #[test]
+fn so_does_its_shadow() {
+    let mut story = trailing(backlog::<200>);
+    story.symptoms(|barrier, report| {
+        backlog::<300>(barrier, report);
+        parts(report, NEXT).for_each(|part| (part.waiting_rows, part.input_rows) = (126, 100));
+    });
+    assert_eq!(shadows(story.wait(2000)), [(V, Cause::Backlog(600), "backfilling")]);
+}
+
+#[test]
 fn after_a_refusal_the_view_goes_on_until_twice_as_many_changes_wait() {
     let mut story = trailing(backlog::<200>);
     story.symptoms(|barrier, report| {
@@ -124,6 +134,22 @@ fn the_refused_shadow_of_an_outgrown_view_is_tried_again_ever_less_often() {
     });
     story.wait(100_000).expect_views("v ready 10/10 -; w ready 10/10 -");
     assert_eq!(barriers_with(&story, ":failed"), 5);
+}
+
+#[test]
+fn the_shadow_of_an_outgrown_view_waits_for_room_only_while_no_view_waits_for_it() {
+    for trails in [false, true] {
+        let mut story = ready();
+        story.trailing.extend([V, W].into_iter().filter(|_| trails));
+        story.costs.insert(NEXT, 1700);
+        story.symptoms(|barrier, report| {
+            outgrown(barrier, report);
+            (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+        });
+        let took = |it: &Story| 100 + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>();
+        story.live(10, false, took).resume().finish_stages("a", 2).live(20, false, took);
+        assert_eq!(barriers_with(&story, "keeps_rows") > 0, trails);
+    }
 }
 
 #[test]
