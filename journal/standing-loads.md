@@ -14,7 +14,7 @@ For ten seconds both bring the same bytes at the same times, and by then the sec
 | Wait for 25 s by the wall clock | The outcome would follow the machine's speed, and a mild overload would wait as long as a gross one. |
 | **Shed for producers that the table has kept up with, and for others after 12 s of their own schedule** | chosen |
 
-The last is the only one of the new three that was built. **The 12 s are a choice, and nothing derives them:** they lie between the ten of `test_paced_load.py` and the 16 or so that `test_overload.py` allows a second producer.
+The last is the only one of the new three that was built. **The 12 s are a choice, and nothing derives them:** they lie between the ten of `test_paced_load.py` and what `test_overload.py` allows a second producer. That is 16 on paper, but under 12 on a slow day.
 
 While a newcomer is held back, the table's steady producers must not be. They had taken turns with it batch by batch, so small batches lost. Their rows now have kept room, and skip the line.
 At first a batch that had begun to wait couldn't use that room later. Its producer then stood still for a whole epoch, behind its own reservation.

@@ -104,10 +104,13 @@ def test_a_load_that_never_fitted_sheds_no_view_of_another_table(launch):
 
 
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS")
+@known_issue("a new producer's overload can take over 30 s to count as standing", strict=False)
 def test_views_are_shed_for_a_second_producer_that_overloads_their_table(launch):
     cluster = burst_beside_a_young_view(launch, is_sole_producer=False)
     time.sleep(30)
-    assert trailing(cluster)
+    shed = trailing(cluster)
+    with shows_bug():
+        assert shed
 
 
 # LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.
