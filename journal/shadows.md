@@ -13,7 +13,7 @@ arrangements and its plan, and nothing else. So the view's id, name, columns, op
 
 | cause | when | the view meanwhile | if the shadow is refused |
 | --- | --- | --- | --- |
-| backlog | It trails, and a quarter more changes wait than its inputs have rows; or its catching up is hopeless. | takes no steps | It goes on, until twice as many wait. If it was hopeless, it fails. |
+| backlog | It trails, and a quarter more changes wait than its inputs have rows; or its catching up is hopeless. | takes no steps | It goes on, until twice as many wait for each row of its inputs. If it was hopeless, it fails. |
 | outgrown | An epoch's rescans for broadcast joins have taken over 200 ms, twice in a row, and it has a real share of that; or one would take as long, or a small side an eighth of `--memory`. Not under `broadcast_joins = always`. The shadow's joins are partitioned. | stays in the epochs | It is tried again after 5 s, and then ever less often, down to every 300 s. |
 | replacement | It is fresh, and reads a view whose replacement is ready. The shadow reads that replacement, or other such shadows. | stays in the epochs | The replacement is refused, with the reader's name. |
 

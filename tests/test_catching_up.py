@@ -54,6 +54,20 @@ def test_a_trailing_view_comes_back_once_the_rows_at_fault_are_deleted(launch):
     assert answers_within(20, cluster, "SELECT * FROM pairs")
 
 
+def test_a_trailing_view_comes_back_although_a_rebuild_was_refused_before_those_rows_were_deleted(launch):
+    """The updates start a rebuild, which is refused for its billions of pairs."""
+    cluster = launch(workers=2, threads=1, barrier_interval="250ms")
+    pairs = "SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND a.x + b.x = -1"
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, k int, x int)", "INSERT INTO t VALUES (-1, 0, -1), (-2, 0, 0)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW pairs AS {pairs}")
+    cluster.sql("INSERT INTO t SELECT id, 7, id FROM generate_series(1, 150000) AS ids (id)")
+    for _ in range(2):
+        time.sleep(2)
+        cluster.sql("UPDATE t SET x = x + 1 WHERE k = 7")
+    time.sleep(4)
+    assert cluster.sql("DELETE FROM t WHERE k = 7", "SET statement_timeout = '50s'", "SELECT * FROM pairs") == [(2,)]
+
+
 @pytest.mark.timed
 @pytest.mark.parametrize(
     "statement",

@@ -232,7 +232,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
-- [A view didn't return after its hot key was deleted, if its shadow was stuck on that key](stuck-shadow-never-restarted.md)
+- [A view didn't return after its hot key was deleted, if a rebuild had been refused before](refused-shadow-never-tried-again.md)
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)

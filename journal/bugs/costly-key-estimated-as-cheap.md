@@ -5,5 +5,5 @@
 - **Cause.** A key that is nested or can fail is found by running each row through the transforms. That is the dearest kind of rescan, and was estimated at the least: 25 ns a row.
 - **Fix.** If those transforms compute strings or the like, the estimate is what the flow has taken for a row, as for other computed keys.
 - **Cost.** Such a view is built again sooner, even if its small side never changes.
-- **Open.** The shadow still gets no room while bulk inserts fill the cluster, so the test that found this keeps its mark.
+- **Open.** The test that found this still fails, and keeps its mark. Probably the shadow gets no room while its bulk inserts fill the cluster.
 - **Test.** `test_a_broadcast_join_on_a_costly_key_is_replaced_before_its_first_rescan`.

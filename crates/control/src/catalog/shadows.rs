@@ -10,6 +10,7 @@ use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewStat
 use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
 
 /// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.
+/// It is measured against the inputs, so it also grows as the rows at fault are deleted.
 const GROWTH_BETWEEN_TRIES: u64 = 2;
 
 /// Gives shadows to the ready views that need them by all workers' `reports` of an epoch, and ends those of views that have
@@ -34,9 +35,7 @@ pub(crate) fn observe(
         let backlog = parts.get(&id).and_then(|parts| backlog(parts));
         let wanted = backlog.or(outgrown.map(|_| Cause::Outgrown));
         let wanted = wanted.filter(|&wanted| {
-            let is_due = |&(shadow, it, cause): &(_, &Arc<Relation>, _)| {
-                outdoes(wanted, cause, it.failure().is_some()) || backlog.is_some() && is_overtaken(shadow, reports)
-            };
+            let is_due = |(_, it, cause): &(_, &Arc<Relation>, _)| outdoes(wanted, *cause, it.failure().is_some());
             !is_new(id) && view.seeds.is_empty() && present.is_none_or(is_due)
         });
         let has_caught_up = |cause| matches!(cause, Cause::Backlog(_)) && !trailing.contains(&id);
@@ -65,13 +64,8 @@ fn backlog(parts: &[&BuildProgress]) -> Option<Cause> {
     let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
     let (waiting_rows, input_rows) = (sum(|part| part.waiting_rows), sum(|part| part.input_rows));
     let is_refused = parts.iter().flat_map(|part| &part.hopeless).any(|error| error.state == SqlState::REFUSED);
-    (is_refused || BuildProgress::is_cheaper_anew(waiting_rows, input_rows)).then_some(Cause::Backlog(waiting_rows))
-}
-
-/// Whether more changes wait for a `shadow` itself than its inputs have rows, as when those that it was stuck on have been deleted.
-fn is_overtaken(shadow: RelationId, reports: &[EpochReport]) -> bool {
-    let mut parts = reports.iter().flat_map(|report| &report.builds).filter(|part| part.view == shadow);
-    parts.any(|it| it.overrun.is_none() && BuildProgress::is_cheaper_anew(it.waiting_rows, it.input_rows))
+    let per_million = waiting_rows.saturating_mul(1_000_000) / input_rows.max(1);
+    (is_refused || BuildProgress::is_cheaper_anew(waiting_rows, input_rows)).then_some(Cause::Backlog(per_million))
 }
 
 /// Whether a shadow for the cause `wanted` is to take the place of one for the cause `present`.

@@ -75,19 +75,9 @@ fn a_view_starts_again_unseen_if_clearly_more_changes_wait_than_its_inputs_have_
         to: "renamed".into(),
     });
     story.lose("b").wait(3000).expect_views("renamed ready 10/10 -; w ready 10/10 -");
-    assert_eq!(shadows(&story), [(V, Cause::Backlog(252), "backfilling")]);
+    assert_eq!(shadows(&story), [(V, Cause::Backlog(1_260_000), "backfilling")]);
     assert_eq!(barriers_with(finish(&mut story), "keeps_rows: false"), 1);
     assert_eq!((shadows(&story), story.committed.find("renamed").unwrap().0), (vec![], V));
-}
-
-#[test]
-fn so_does_its_shadow() {
-    let mut story = trailing(backlog::<200>);
-    story.symptoms(|barrier, report| {
-        backlog::<300>(barrier, report);
-        parts(report, NEXT).for_each(|part| (part.waiting_rows, part.input_rows) = (126, 100));
-    });
-    assert_eq!(shadows(story.wait(2000)), [(V, Cause::Backlog(600), "backfilling")]);
 }
 
 #[test]
@@ -98,10 +88,24 @@ fn after_a_refusal_the_view_goes_on_until_twice_as_many_changes_wait() {
         parts(report, NEXT).for_each(|part| part.hopeless = refusal());
     });
     story.wait(60_000).expect_views("v ready 10/10 -; w ready 10/10 -");
-    assert_eq!((shadows(&story), story.committed.superseded().count()), (vec![(V, Cause::Backlog(400), "failed")], 0));
-    assert_eq!(shadows(story.symptoms(backlog::<401>).wait(2000)), [(V, Cause::Backlog(802), "backfilling")]);
+    assert_eq!(
+        (shadows(&story), story.committed.superseded().count()),
+        (vec![(V, Cause::Backlog(2_000_000), "failed")], 0)
+    );
+    assert_eq!(shadows(story.symptoms(backlog::<401>).wait(2000)), [(V, Cause::Backlog(4_010_000), "backfilling")]);
     story.trailing.clear();
     assert_eq!(shadows(story.wait(2000)), []);
+}
+
+#[test]
+fn or_until_most_rows_of_its_inputs_are_gone() {
+    let mut story = trailing(|barrier, report| {
+        backlog::<400>(barrier, report);
+        parts(report, NEXT).for_each(|part| part.hopeless = refusal());
+    });
+    assert_eq!(shadows(&story)[0].2, "failed");
+    story.symptoms(|_, report| parts(report, V).for_each(|part| (part.waiting_rows, part.input_rows) = (200, 1)));
+    assert_eq!(shadows(story.wait(2000))[0].2, "backfilling");
 }
 
 #[test]

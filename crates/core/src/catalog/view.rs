@@ -255,7 +255,8 @@ pub struct Shadow {
 /// Why a view is built again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
-    /// It trails by this many changes, and catching up would cost more or has failed. It takes no steps meanwhile.
+    /// It trails by this many changes for each million rows of its inputs, and catching up would cost more or has failed. It takes no
+    /// steps meanwhile.
     Backlog(u64),
     /// Its broadcast joins have become too large.
     Outgrown,

@@ -28,17 +28,11 @@ impl Dataflow {
     /// Stops the catching up of each trailing view that waits for its shadow. One whose backlog here has just become large
     /// enough for a shadow stops for this epoch, until the leader has heard of that.
     pub(super) fn note_backlogs(&mut self) {
-        let lags = &self.scheduler.lags;
-        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.overrun().is_none()) {
-            let lacks =
-                |epoch| view.backfills().any(|(flow, it)| it.epoch() < Some(flow.needed_epoch(&self.state, epoch)));
-            let supersedes = || self.catalog.get(id).and_then(|it| it.view()).is_some_and(|it| it.supersedes());
-            let is_late = if view.is_new() { lacks(lags.stale()) } else { supersedes() && lacks(lags.overdue()) };
-            // The backlog of a shadow that a view waits for matters only if it is a reason to start that shadow again.
-            let backlog = (is_late.then(|| backlog(view, &self.state, lags, &self.host.tuning))).filter(
-                |&(waiting_rows, input_rows)| view.is_new() || BuildProgress::is_cheaper_anew(waiting_rows, input_rows),
-            );
-            view.build.as_mut().expect("it is unfinished").backlog = backlog.unwrap_or_default();
+        let stale = self.scheduler.lags.stale();
+        for view in self.views.values_mut().filter(|view| view.is_new()) {
+            let lags = view.backfills().any(|(flow, it)| it.epoch() < Some(flow.needed_epoch(&self.state, stale)));
+            let backlog = lags.then(|| backlog(view, &self.state, &self.scheduler.lags, &self.host.tuning));
+            view.build.as_mut().expect("it is new").backlog = backlog.unwrap_or_default();
         }
         let superseded = BTreeSet::from_iter(self.catalog.superseded());
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.overrun().is_some()) {

@@ -292,7 +292,6 @@ impl View {
                 .chain(ahead.map(|flow| rows(flow.inputs[0])))
                 .sum(),
             waiting_rows: build.backlog.0,
-            input_rows: build.backlog.1,
             stage_rows,
             later_rows,
             wanted_rows: self
