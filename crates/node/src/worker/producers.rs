@@ -10,7 +10,8 @@
 //! while an earlier one ran is refused: it may have been overtaken there.
 //!
 //! A delay on the way to the cluster can't be seen there. So a producer can hold a fencing [`Token`], which is committed before it
-//! is given out. A stream with another than its table's latest is refused, and fences nothing.
+//! is given out. A stream with another than its table's latest is refused, and fences nothing. Producers know tables by
+//! their names, so the latest token is also kept for each name, and a table that takes a name adopts that token if it is newer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use seamline_control::message::Progress;
 use seamline_core::binding::Binding;
+use seamline_core::catalog::Definition;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Transaction, Write};
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::inbox::Origin;
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
 use crate::network::{Encoded, Link, Purpose, Token, unavailable};
@@ -47,7 +50,7 @@ const MAX_OVERLAP: Duration = Duration::from_millis(400);
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A fencing token is an epoch, followed by a counter of so many bits.
 const TOKEN_COUNTER_BITS: u32 = 12;
-/// Marks the latest token of a table that has given out none: the newest that a stream has brought from a table that it replaced.
+/// Marks a table's latest token if another table has given that out.
 const ADOPTED: u64 = 1 << 63;
 
 /// A table, and a producer's name.
@@ -67,6 +70,18 @@ impl Producers {
     pub(super) fn take_active_count(&self) -> usize {
         let mut positions = self.positions.lock();
         positions.values_mut().filter_map(|it| it.has_sent.as_mut()).map(std::mem::take).filter(|it| *it).count()
+    }
+
+    /// Has the streams of the tables that these `definitions` rename opened again, even if a table gets its name back. Another may
+    /// have given out a token under that name meanwhile.
+    pub(super) fn note_renames(&self, definitions: &[Definition]) {
+        let mut positions = self.positions.lock();
+        for definition in definitions {
+            if let Definition::Rename(table, _) = *definition {
+                let own = positions.range_mut((table, String::new())..).take_while(|(key, _)| key.0 == table);
+                own.for_each(|(_, position)| position.renames += u64::from(position.token > 0));
+            }
+        }
     }
 
     /// Waits while batches arrive back to back, as those do that are resent after a recovery.
@@ -96,6 +111,8 @@ struct Position {
     offset: Offset,
     /// The latest fencing token.
     token: u64,
+    /// How often its table has been renamed while it had one.
+    renames: u64,
     /// Whether a batch has been admitted since producers were last counted. None until the first.
     has_sent: Option<bool>,
     /// Held while an epoch may yet refuse the batch after `offset`: see [`AtHome::admit_if_new`].
@@ -192,16 +209,27 @@ impl Shared {
         self.check_not_held_up(&key, arrived)?;
         let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
-        // This matters only for the generation's first stream, before which no commit can have moved the offset.
-        let (offset, committed) = futures::try_join!(
+        let by_name = digests::key_by_name(snapshot.catalog.get(key.0).map_or("", |table| &table.name), &key.1);
+        // The first two matter only for the generation's first stream, before which no commit can have changed them.
+        let (offset, committed, of_name) = futures::try_join!(
             digests::committed_offset(&*snapshot, key.0, &key.1),
-            digests::committed_token(&*snapshot, key.0, &key.1)
+            digests::committed_token(&*snapshot, key.0, &key.1),
+            digests::committed_token(&*snapshot, by_name.0, &by_name.1)
         )?;
-        let Position { newest_stream: newest, token: latest, undecided, .. } = {
+        let Position { newest_stream: newest, token: latest, renames, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
-            let first =
-                Position { newest_stream: stream, offset, token: committed, has_sent: None, undecided: Arc::default() };
+            let first = Position {
+                newest_stream: stream,
+                offset,
+                token: committed,
+                renames: 0,
+                has_sent: None,
+                undecided: Arc::default(),
+            };
             let position = positions.entry(key.clone()).or_insert(first);
+            if of_name & !ADOPTED > position.token & !ADOPTED {
+                position.token = of_name | ADOPTED;
+            }
             if !is_outdated(token, position.token) && stream >= position.newest_stream {
                 position.newest_stream = stream;
                 position.token = token_after(position.token, token, snapshot.commit.epoch);
@@ -216,10 +244,13 @@ impl Shared {
         let page = assignment.producers.positions.lock()[&key].offset.clone();
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
         if token == Token::Wanted || !is_own(latest) && latest != committed {
-            commit_token(&assignment, &key).await?;
+            commit_token(&assignment, &key, &by_name).await?;
         }
         let opened = Opened { admitted: page.last, token: latest };
-        Ok((AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, page, refused: None }, opened))
+        Ok((
+            AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, renames, page, refused: None },
+            opened,
+        ))
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -284,13 +315,13 @@ fn taken_over(producer: &str) -> Error {
     SqlState::FENCED.error(format!("a newer stream of producer \"{producer}\" has taken over"))
 }
 
-/// Commits a producer's latest fencing token.
-async fn commit_token(assignment: &WorkerAssignment, key: &Key) -> Result<()> {
-    let capacity = assignment.inbox.capacity_for(&[]).await?;
+/// Commits a producer's latest fencing token, for its table and for that one's name.
+async fn commit_token(assignment: &WorkerAssignment, key: &Key, by_name: &Key) -> Result<()> {
+    let capacity = assignment.inbox.capacity_for(&[], None).await?;
     let pending = {
         // Locked, so that tokens are written in their order.
         let positions = assignment.producers.positions.lock();
-        let put = digests::put_token(key.0, &key.1, positions[key].token);
+        let put = digests::put_token(key, by_name, positions[key].token);
         assignment.inbox.admit_statement(capacity, Write::Put(put), None)?
     };
     let (outcome, epoch) = pending.receipt().await?;
@@ -310,6 +341,8 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
+    /// [`Position::renames`], as of the opening.
+    renames: u64,
     /// The page of [digests] that was last read. At first it is the last one, as of the opening.
     page: Offset,
     /// The offset of the last batch, if that was refused, and why. Those behind it may be on their way already.
@@ -402,6 +435,8 @@ impl AtHome {
         let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
         if position.newest_stream != self.stream {
             return Err(taken_over(name));
+        } else if position.renames != self.renames {
+            return Err(unavailable("the table has had another name since this stream was opened: connect again"));
         }
         Ok(&mut position.offset)
     }
@@ -413,7 +448,7 @@ impl AtHome {
         let undecided = assignment.producers.positions.lock()[&self.key].undecided.clone();
         let _undecided = undecided.lock().await;
         loop {
-            let capacity = assignment.inbox.capacity_for(&[Write::Put(put.clone())]).await?;
+            let capacity = assignment.inbox.capacity_for(&[Write::Put(put.clone())], Some(name)).await?;
             let last = self.own_offset(&mut assignment.producers.positions.lock())?.clone();
             let (mut next, mut puts) = (last.clone(), vec![put.clone()]);
             puts.extend(digests::advance(*table, name, &mut next, digest));
@@ -422,7 +457,8 @@ impl AtHome {
             // The last offset keeps it behind any earlier batches that still wait.
             let offsets = Vec::from_iter((last.last > 0).then(|| (*table, name.clone(), last)));
             let batch = Batch { writes: vec![Write::Transaction(transaction)], offsets };
-            let pending = assignment.inbox.admit_batch(capacity, batch, Binding::default());
+            let pending =
+                assignment.inbox.admit_batch(capacity, batch, Origin::Producer(self.key.clone()), Binding::default());
             assignment.inbox.hasten();
             match pending.receipt().await? {
                 (Err(error), _) if error.state == SqlState::POSTPONED => {}
@@ -441,7 +477,7 @@ impl AtHome {
     async fn admit(&self, put: Put, binding: Binding, digest: Option<Digest>) -> Result<Acknowledgement> {
         let (assignment, (table, name)) = (self.assignment.clone(), &self.key);
         let mut writes = vec![Write::Put(put)];
-        let capacity = assignment.inbox.capacity_for(&writes).await?;
+        let capacity = assignment.inbox.capacity_for(&writes, Some(name)).await?;
 
         // The wait may have been long.
         let catalog = self.check(&binding)?;
@@ -449,7 +485,12 @@ impl AtHome {
         let offset = self.own_offset(&mut positions)?;
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
-        let pending = assignment.inbox.admit_batch(capacity, Batch { writes, offsets }, binding);
+        let pending = assignment.inbox.admit_batch(
+            capacity,
+            Batch { writes, offsets },
+            Origin::Producer(self.key.clone()),
+            binding,
+        );
         drop(catalog);
         if positions.get_mut(&self.key).is_some_and(|position| position.has_sent.replace(true).is_none()) {
             assignment.leader.report(Progress::ProducerResumed);
