@@ -72,4 +72,4 @@ def test_a_broadcast_join_on_a_costly_key_is_replaced_before_its_first_rescan(la
     assert "broadcast" in str(cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
     until(lambda: "broadcast" not in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v")), "its join is partitioned")
-    assert cluster.sql("UPDATE members SET points = 1", "SELECT sum(id), sum(points) FROM v") == [(55, 10)]
+    assert cluster.sql("UPDATE members SET points = 1", "SELECT sum(id) AS ids, sum(points) FROM v") == [(55, 10)]
