@@ -154,6 +154,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
 | [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
+| [testers-of-format-30](testers-of-format-30.md) | independent tests of format 29's code, and of the fixes that came with format 30 |
 | [testers-of-format-29](testers-of-format-29.md) | independent tests of format 28's code, and of the fixes that came with format 29 |
 | [testers-of-format-28](testers-of-format-28.md) | independent tests of the fixes that came with format 28 |
 | [testers-of-586a21a3](testers-of-586a21a3.md) | independent tests of `586a21a3` |

@@ -25,7 +25,6 @@ Most of these were regressions, and each fix of one was tried by the tester's ow
 
 ## Checks that are weaker than they should be
 
-- The simulation excuses any number of recoveries while shares are uneven, once a straggler has shed partitions.
 - The marked test of a heavy load excuses views that catch up only at rest, which is its open bug. It still judges their rows.
 
 ## Seen once, or only read

@@ -103,11 +103,11 @@ impl Transaction {
         }
     }
 
-    /// What `now()` gives in its writes: when it began, by this worker's clock or the cluster's, whichever is later. Rows
-    /// that were stamped by a clock that is behind would expire too soon.
+    /// What `now()` gives in its writes: when it began, unless a commit shows that this worker's clock is behind. Rows
+    /// that were stamped by such a clock would expire too soon.
     pub fn now(&mut self, snapshot: &dyn Snapshot) -> SystemTime {
         self.first_epoch.get_or_insert(snapshot.epoch());
-        *self.now.get_or_insert_with(|| self.started_at.max(snapshot.time() - self.began.elapsed()))
+        *self.now.get_or_insert_with(|| self.started_at.max(snapshot.confirmed_time() - self.began.elapsed()))
     }
 
     /// Whether all its statements read one commit. For a string, see [`super::isolation`].

@@ -72,7 +72,9 @@ impl Clocks {
     pub fn agreed(&self, own: SystemTime) -> SystemTime {
         let (mut ballot, now) = (self.0.lock(), Instant::now());
         let time = ballot.majority(own, now).or_else(|| ballot.running_on(own, now)).unwrap_or(own);
-        ballot.last_outcome = Some(Reading { time, asked_at: now, heard_at: now });
+        if !ballot.readings.is_empty() {
+            ballot.last_outcome = Some(Reading { time, asked_at: now, heard_at: now });
+        }
         time
     }
 }
