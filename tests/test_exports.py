@@ -127,6 +127,14 @@ def test_a_client_may_pause_while_it_reads_wide_computed_values(launch):
         assert sum(1 for _ in copy) == 300_000
 
 
+@pytest.mark.parametrize("width", [640, 1500])
+def test_a_long_result_of_wide_values_reserves_no_batches_that_it_could_do_without(launch, width):
+    cluster = launch(workers=1, memory="128MiB")
+    statement = f"COPY (SELECT n, rpad(n::text, {width}) FROM generate_series(1, 100000) n) TO STDOUT"
+    with cluster.connect() as connection, connection.cursor().copy(statement) as copy:
+        assert sum(1 for _ in copy) == 100_000
+
+
 def test_a_copy_to_a_bucket_that_is_larger_than_the_memory_stays_within_it(stack, launch, folder):
     """The harness watches the memory."""
     bucket = stack.enter_context(Bucket())

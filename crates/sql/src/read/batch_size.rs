@@ -12,7 +12,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use parking_lot::Mutex;
 use seamline_core::Result;
-use seamline_core::memory::Reservation;
+use seamline_core::memory::{self, Reservation};
 
 use super::functions::inspected;
 use crate::error::OUT_OF_MEMORY;
@@ -28,6 +28,8 @@ pub const PARALLELISM: usize = 4;
 const BATCHES_HELD: usize = 4;
 /// The most bytes that a read reserves for wide values while it could still start again with smaller batches.
 const RESTART_BYTES: usize = 32 << 20;
+/// A column that has had the bytes of this many of its widest values is expected to fill whole batches with such.
+const MANY_VALUES: usize = 16;
 
 /// What the operators above a gauge can do to a value.
 #[derive(Clone, Copy, PartialEq)]
@@ -121,7 +123,10 @@ impl BatchSize {
         state.claimed += claim - std::mem::replace(&mut seen.claim, claim);
         state.widest = state.widest.max(seen.widest);
         let can_restart = self.rows > 1 && !state.has_returned_rows;
-        let reserved = match can_restart && state.claimed > RESTART_BYTES {
+        // The first rows go out long before the claim has reached its full size, and then it is too late to start again.
+        let will_fill = seen.total >= (COLUMN_BYTES / 2).max(MANY_VALUES * seen.widest);
+        let will_need_much = will_fill && full_batches > RESTART_BYTES.max(memory::limit() / 4);
+        let reserved = match can_restart && (state.claimed > RESTART_BYTES || will_need_much) {
             true => Err(OUT_OF_MEMORY.error("the query's values are too wide for its batches")),
             false => state.reservation.resize(state.claimed),
         };
