@@ -22,6 +22,7 @@ from harness.bucket import Bucket
 from harness.following import agree, await_error, catch_up
 from harness.kafka import Mock
 from harness.loads import USUAL
+from harness.readback import Readback
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 from test_subscribe import Subscriber
 
@@ -498,6 +499,24 @@ def test_a_large_transaction_that_truncates_a_damaged_table_costs_no_recovery(la
         upstream.sql(f"TRUNCATE t; {rows}; DELETE FROM sound")
         until(lambda: cluster.logged("broke off") or not patiently(cluster.sql, "SELECT * FROM sound"), "it has come")
         assert not cluster.logged("broke off")
+
+
+def test_the_sinks_of_a_damaged_table_go_on_once_it_is_truncated(stack, mock, launch):
+    cluster, receiver = launch(workers=1), stack.enter_context(Upstream())
+    mock.create("out", 1)
+    cluster.sql(
+        "CREATE TABLE secrets (id int PRIMARY KEY, word text)",
+        f"CREATE SINK to_table FROM secrets {receiver.source('t')}",
+        f"CREATE SINK to_topic FROM secrets {mock.source('out', primary_key='id')}",
+    )
+    topic = stack.enter_context(Readback(mock, "out"))
+    with harming_what_is_stored(cluster, Path.unlink):
+        insert_secrets(cluster, 0)
+        until(lambda: len(topic.poll()) == 3000 and receiver.sql("SELECT 1 FROM t"), "both have the rows")
+        cluster.sql("FLUSH")
+    patiently(cluster.sql, "TRUNCATE secrets", "INSERT INTO secrets VALUES (1, 'new')")
+    until(lambda: receiver.sql("TABLE t") == [(1, "new")], "the receiver has the new row")
+    topic.await_rows([(1, "new")])
 
 
 def test_a_kafka_table_stays_down_for_as_long_as_it_meets_damage(stack, launch):

@@ -78,6 +78,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
+- [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)

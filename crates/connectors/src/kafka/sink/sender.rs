@@ -31,6 +31,8 @@ pub struct Sender {
     clients: Clients,
     verify_at: Instant,
     refill_at: Instant,
+    /// Whether the changes may be damaged. The rows can be sound all the same, as after a truncation, so the two are tried in turn.
+    skips_changes: bool,
 }
 
 impl Sender {
@@ -42,7 +44,7 @@ impl Sender {
         stopped: CancellationToken,
     ) -> Result<Self> {
         let (clients, now) = (Clients::new(settings, batch_bytes, runtime, generation, stopped)?, Instant::now());
-        Ok(Self { clients, verify_at: now, refill_at: now })
+        Ok(Self { clients, verify_at: now, refill_at: now, skips_changes: false })
     }
 
     /// Brings the topic to `snapshot`, unless that shows that the checkpoint must be doubted.
@@ -66,7 +68,11 @@ impl Sender {
                 None => count_in_use(&self.clients.topic, &ranges)?,
             };
             let round = Round::new(&mut self.clients, snapshot, sink, partitions, trusted.is_none())?;
-            if let Some((offsets, mut digests)) = round.run(from.as_ref().map(|it| it.position), &ranges)? {
+            let outcome = round.run(from.as_ref().map(|it| it.position).filter(|_| !self.skips_changes), &ranges);
+            if let Some((offsets, mut digests)) =
+                outcome.inspect_err(|error| self.skips_changes ^= error.is_damage())?
+            {
+                self.skips_changes = false;
                 match trusted {
                     Some(last) => {
                         digests.extend(last.digests.iter().filter(|(at, _)| offsets.get(at) == accounted.get(at)))

@@ -48,7 +48,7 @@ struct Settings {
 }
 
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
-    let (job, mut refusal) = (&job, None);
+    let (job, mut refusal, mut skips_changes) = (&job, None, false);
     let report = &|trouble: &_| job.report(id, Some(trouble));
     loop {
         let refusal = &mut refusal;
@@ -57,11 +57,13 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
             async move {
                 let settings = job.vault.open(&sink.sink.as_ref().expect("a sink").settings)?;
                 let receiver = Receiver::connect(settings, &sink, catalog, report, refusal).await?;
-                Ok(Transactions { receiver, record: None })
+                Ok(Transactions { receiver, record: None, skips_changes })
             }
         };
         if let Err(error) = contained(session(job, &*cluster, id, connect)).await {
             report(&error);
+            // The changes can be damaged while the rows are sound, as after a truncation, so the two are tried in turn.
+            skips_changes = error.is_damage() && !skips_changes;
         }
         sleep(RETRY_AFTER).await;
     }
@@ -80,11 +82,14 @@ struct Transactions<'a> {
     receiver: Receiver<'a>,
     /// What the present one has locked.
     record: Option<Record>,
+    /// Whether the next one is to have all rows, whatever its record says.
+    skips_changes: bool,
 }
 
 impl Destination for Transactions<'_> {
     async fn begin(&mut self) -> Result<()> {
-        self.record = self.receiver.begin().await?;
+        let skips_changes = std::mem::take(&mut self.skips_changes);
+        self.record = self.receiver.begin().await?.filter(|_| !skips_changes);
         Ok(())
     }
 
