@@ -55,6 +55,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
+- [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
@@ -138,6 +139,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A page held several very large rows to give one](pages-held-needless-large-rows.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
+- [A pause cost a session its temporary tables](pause-cost-temporary-tables.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A plain `CREATE USER` could read everything](new-user-read-everything.md)
 - [A plain view whose owner lacked a right stopped even an admin above it](plain-view-beneath-a-materialized-one.md)
@@ -170,6 +172,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
+- [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
@@ -215,6 +218,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
+- [A subscriber got changes from a time without its right](history-through-a-role-or-a-view.md)
 - [A subscriber resumed across renamed columns, and wasn't told](resumed-across-renamed-columns.md)
 - [A subscriber resumed from an epoch of another history](resumed-in-another-history.md)
 - [A subscriber resumed in a cluster that had been created anew](resumed-in-another-cluster.md)
@@ -230,6 +234,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
+- [A top N whose stored rows all went at once was never built again](top-n-refilled-and-never-rebuilt.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
@@ -240,11 +245,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
+- [A view didn't return after its hot key was deleted, if its shadow was stuck on that key](stuck-shadow-never-restarted.md)
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
+- [A view that trailed for its plan was never built again with another](trailing-view-kept-its-outgrown-plan.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
+- [A view that turned costly in a flood held a slow machine's epoch for 6 s](costly-view-on-a-slow-machine.md)
 - [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
 - [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
@@ -270,6 +278,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After an added column, JDBC and asyncpg failed the same query for good](stale-statement-in-a-drivers-cache.md)
 - [After an upgrade, a `*` on a system view gave other columns' values](star-on-a-system-view.md)
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
+- [After tables were swapped back, the older Flight token won](token-after-a-swap-back.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
@@ -281,6 +290,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An idle stream's rows expired up to 12 hours late](idle-stream-moved-west.md)
 - [An object whose reads hung after their first bytes stopped all commits](read-that-hung-halfway.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
+- [An open block got back a revoked `USAGE`, or lost a right that it had](usage-came-back-by-name.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
 - [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
@@ -337,6 +347,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Kafka tables of the first release kept its unsafe defaults](kafka-first-release-defaults.md)
 - [Keys, widths and casts went by UTF-8 in a database of another encoding](keys-and-casts-in-another-encoding.md)
 - [Large objects never got through a narrow link, and dead connections were waited for](timeouts-for-whole-requests.md)
+- [Large transactions in a row delayed the other tables of their slot](backpressure-held-a-whole-slot.md)
 - [Loads ignored what a Parquet file says of its columns](parquet-annotations-were-ignored.md)
 - [Manifests doubled whenever partitions moved](manifests-doubled-at-each-restart.md)
 - [Many Kafka tables took a worker past its memory](kafka-tables-added-up.md)
@@ -356,6 +367,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
 - [One Kafka batch took a worker past its memory, at each restart](kafka-batch-unpacked-whole.md)
+- [One `INSERT` of narrow rows held all commits for seconds](large-insert-in-one-epoch.md)
+- [One batch of a query's cross join kept a core beyond `--threads`](long-poll-took-a-core.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
 - [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
@@ -394,6 +407,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
+- [Some valid statements got errors](valid-statements-with-wrong-errors.md)
 - [Sound objects were called unreadable while new connections to the bucket stalled](stalled-connections-taken-for-damage.md)
 - [Sound workers were left out in a cascade](cascade-of-suspicion.md)
 - [Stalled commits were not explained](stalled-commits-were-not-explained.md)
@@ -427,6 +441,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
+- [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [The shares of memory added up to more than the whole](shares-added-up-to-more-than-the-memory.md)
@@ -481,6 +496,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
+- [`VERIFY` quoted a rejected value, and `/api/sql` ignored the time zone](verify-quoted-a-reject.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [`age(date)` was an hour off where the zone skipped midnight](age-of-a-skipped-midnight.md)
 - [`ascii` and `chr` were refused beside a database in `LATIN1`](codes-of-latin1.md)
