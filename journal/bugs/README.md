@@ -80,6 +80,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
+- [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
@@ -248,7 +249,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
-- [A view didn't return after its hot key was deleted, if its shadow was stuck on that key](stuck-shadow-never-restarted.md)
+- [A view didn't return after its hot key was deleted, if a rebuild had been refused before](refused-shadow-never-tried-again.md)
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
