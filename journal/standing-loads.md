@@ -60,3 +60,7 @@ So the run of 168 s was not repeated, and nothing here fixes it. Two things are 
 
 Seven costly views over 20 to 50,000 rows that were updated again and again were all refused within 70 s. The one that waited for ten minutes was not reproduced.
 By the code it takes a backlog that hovers, or that loses a quarter again and again.
+
+## A seed that changed its story
+
+With these changes the simulation's seed 5640141 [again](long-runs.md) meets the known issue of a tiny cache. With no changes coming, one worker has read the bucket 20,000 times and takes 2 s for each step, so two views miss their minute.
