@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import known_issue, outcome, refused, shows_bug
+from test_hostile_clients import bare_socket, message
 
 
 @pytest.fixture
@@ -234,3 +235,18 @@ def test_http_prints_times_in_the_sessions_zone(cluster):
     body = json.dumps({"sql": "SET TimeZone = 'Asia/Tokyo'; SELECT timestamptz '2020-01-01 00:00+00', NULL"}).encode()
     request = urllib.request.Request(f"{cluster.workers[0].http}/api/sql", body, {"content-type": "application/json"})
     assert json.load(urllib.request.urlopen(request))["results"][1]["rows"] == [["2020-01-01 09:00:00+09", None]]
+
+
+@pytest.mark.parametrize("last, count", [(b"SELECT 1 / 0", 0), (b"SELECT 1", 1), (None, 1)])
+def test_a_sync_that_a_copy_ignores_commits_nothing(cluster, last, count):
+    def run(sql):
+        return message(b"P", b"\0" + sql + bytes(3)) + message(b"B", bytes(8)) + message(b"E", bytes(5)) if sql else b""
+
+    cluster.sql("CREATE TABLE t (n int)")
+    sync, heard = message(b"S"), b""
+    with cluster.connect() as connection, bare_socket(connection) as bare:
+        bare.sendall(run(b"COPY t FROM STDIN") + sync + message(b"d", b"1\n") + message(b"c") + run(last) + sync)
+        while not heard.endswith(message(b"Z", b"I")):
+            assert (more := bare.recv(4096))
+            heard += more
+    assert cluster.value("SELECT count(*) FROM t") == count

@@ -24,6 +24,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
 - [A Kafka tombstone that compaction removed before it was read left its row](tombstone-compacted-away.md)
 - [A SQL write on a worker that was left out waited for 6 s, and failed](a-left-out-worker-took-no-writes.md)
+- [A `COPY` committed at a `Sync` that it had ignored](copy-committed-at-an-ignored-sync.md)
 - [A `CREATE` heeded no timeout while commits stalled](create-outlasted-its-timeout.md)
 - [A `CREATE` that said that nothing had happened had dropped others' views, or had been read](undone-create-had-effects.md)
 - [A `DEFAULT` stored another value than it said](default-printed-and-parsed.md)

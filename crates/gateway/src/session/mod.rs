@@ -568,6 +568,11 @@ impl Session {
         self.transaction().restart(start).map(|settings| self.settings = settings).is_some()
     }
 
+    /// Takes back that the running statement is the last of its request.
+    pub fn note_request_goes_on(&mut self) {
+        self.is_last = false;
+    }
+
     /// Ends a request, after [`Self::commit_request`] or [`Self::fail`].
     pub fn end_request(&mut self) {
         self.cursors.end_request();

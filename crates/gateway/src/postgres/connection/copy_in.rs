@@ -82,7 +82,8 @@ impl Connection<'_> {
                     return Err(SqlState::CANCELLED.error(format!("COPY from stdin failed: {}", fail.message)).into());
                 }
                 // A driver may send these before it knows that its statement was a `COPY`.
-                Frontend::Sync(_) | Frontend::Flush(_) => {}
+                Frontend::Sync(_) => self.session.note_request_goes_on(),
+                Frontend::Flush(_) => {}
                 _ => return Err(violation("unexpected message during COPY")),
             }
         }
