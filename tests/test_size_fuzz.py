@@ -18,7 +18,7 @@ from confluent_kafka import Producer
 from fuzz import seeds
 from harness import Stream, Upstream, in_background, known_issue, outcome, patiently, shows_bug, until
 from harness.kafka import Tansu
-from harness.memory import shows_excess_memory, within_memory
+from harness.memory import peak_of, resident_mib, shows_excess_memory, within_memory
 
 MEMORY_MIB = 256
 STEPS = 12
@@ -291,16 +291,17 @@ def test_a_crowd_reads_wide_rows_while_views_of_their_one_group_are_built(stack,
         story.check()
 
 
-def test_an_epoch_whose_views_make_a_few_very_wide_rows_stays_within_memory(launch):
-    """From the seed 2."""
+def test_the_few_very_wide_rows_that_views_make_are_not_all_copied_at_once(launch):
+    """From the seed 2. The two views get 88 MiB."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     cluster.sql(f"CREATE TABLE t ({COLUMNS})")
     cluster.sql(*(f"CREATE MATERIALIZED VIEW v{it} AS SELECT id + {it} AS id, repeat(text, key) AS text FROM t" for it in range(2)))
-    with within_memory(cluster.workers[0], MEMORY_MIB):
+    with peak_of(lambda: resident_mib(cluster.workers[0])) as peak:
         cluster.sql("INSERT INTO t SELECT id, 36000, md5(id::text) FROM generate_series(1, 40) ids (id)")
         for view in ["v0", "v1"]:
             until(lambda: not cluster.view(view).trailing, "it has caught up")
             assert cluster.value(f"SELECT sum(length(text)) FROM {view}") == 40 * 36000 * 32
+    assert peak[0] < 0.75 * MEMORY_MIB
 
 
 def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch):

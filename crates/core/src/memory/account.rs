@@ -229,9 +229,9 @@ impl Account {
         self.check_backlog(0)
     }
 
-    /// The largest may be slow to give way. Far beyond the limit, their memory no longer counts as good as freed.
+    /// The largest may be slow to give way. So their memory counts as good as freed only while `more` keeps the node near its limit.
     fn check_backlog(&self, more: usize) -> Result<()> {
-        if excess(0) > limit() / 16 && self.bytes().saturating_add(more) > SMALL_BYTES {
+        if excess(more) > limit() / 16 && self.bytes().saturating_add(more) > SMALL_BYTES {
             let is_alike = |other: &Self| other.kind() == self.kind();
             if giving_way(usize::MAX, Some(self), more).iter().any(is_alike) {
                 return Err(exceeded("other work has yet to give back its part"));

@@ -6,21 +6,16 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::cancel::Cancel;
-use seamline_core::memory::{self, Account, Queue, Reservation, Turn};
+use seamline_core::memory::{Account, Reservation};
 use seamline_core::{Result, SqlState, batches};
 
 use crate::Host;
-
-/// The copies of some stored rows while they are added up: as they were read, unpacked, and sorted.
-const COPIES_OF_STORED: usize = 3;
-/// Where large batches of stored rows take turns. One that is still waiting for the bucket after a second holds up no others.
-static LARGE_BATCHES: LazyLock<Queue> = LazyLock::new(|| Queue::new(memory::limit() / 8, Duration::from_secs(1)));
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Cost {
@@ -68,23 +63,15 @@ impl Meter {
         batches::check_size(bytes, what)
     }
 
-    /// The same for rows that have yet to be read, which the caller does within the turn. The ledger sees them only by and by, so
-    /// without turns each of several threads would find the same memory free.
-    pub async fn make_room_to_read(&self, host: &Host, bytes: usize, what: &str) -> Result<Turn> {
-        self.make_room(host, bytes, what).await?;
-        let mut turn = Turn::default();
-        if bytes > host.tuning.lookup_bytes() {
-            LARGE_BATCHES.grow(&mut turn, COPIES_OF_STORED * bytes).await;
-            self.announce(COPIES_OF_STORED * bytes).await;
-        }
-        Ok(turn)
-    }
-
     /// Asks the ledger for `bytes` that the work is about to allocate, and gives [`Self::run`] the chance to prevent that.
     pub async fn announce(&self, bytes: usize) {
-        let reservation = Reservation::new(bytes);
-        self.0.lock().is_overdrawn |= reservation.is_err();
+        let _reservation = self.noting_shortage(Reservation::new(bytes));
         tokio::task::yield_now().await;
+    }
+
+    /// Passes an `outcome` on. If the ledger has refused it, [`Self::run`] treats the work as overdrawn, and not as failed.
+    pub fn noting_shortage<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| self.0.lock().is_overdrawn |= error.state == SqlState::OUT_OF_MEMORY)
     }
 
     /// Notes that all output has been dropped, as the work starts again.

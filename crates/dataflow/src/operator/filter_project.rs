@@ -82,7 +82,7 @@ impl FilterProject {
     /// The first `count` rows of each key that pass, still with all their columns.
     pub(super) async fn first(&self, rows: &Located, count: usize, output: &mut Output<'_>) -> Result<Found> {
         if self.filters.is_empty() {
-            return rows.first(count).await;
+            return output.meter.noting_shortage(rows.first(count).await);
         }
         let (layout, mut rows) = (rows.layout(), rows.clone());
         if let Some(&SortKey { column, .. }) = layout.rest().first() {
@@ -92,7 +92,8 @@ impl FilterProject {
                     .await?;
             }
         }
-        rows.first_that(count, |rows| self.passes(rows, output).expect("a filter")).await
+        let found = rows.first_that(count, |rows| self.passes(rows, output).expect("a filter")).await;
+        output.meter.noting_shortage(found)
     }
 
     /// The sum of the weights of each key's rows that pass. If it has filters, all rows are read.

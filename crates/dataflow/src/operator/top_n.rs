@@ -150,7 +150,7 @@ impl TopN {
         let mut depth = self.depth();
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
-            let _turn = output.meter.make_room_to_read(output.host, bytes, "the best rows of one group").await?;
+            output.meter.make_room(output.host, bytes, "the best rows of one group").await?;
             let found = self.filter_project.first(input, depth, output).await?;
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);

@@ -19,6 +19,7 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
+use seamline_core::memory::Reservation;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Result};
 
@@ -67,11 +68,11 @@ impl Located {
         Ok(())
     }
 
-    /// The first `count` rows of each key.
+    /// The first `count` rows of each key. Fails with `53200` if they are large, and the ledger has no room for them.
     pub async fn first(&self, count: usize) -> Result<Found> {
         let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
         if self.picks.len() == 1 && self.gaps.list.is_empty() && !may_cancel {
-            return Ok(self.heads(count, |_| true));
+            return self.heads(count, |_| true);
         }
         self.read_in_rounds(count, count.saturating_add(if may_cancel { SPARE_ROWS } else { 0 }), |_| None).await
     }
@@ -93,7 +94,7 @@ impl Located {
             if !rest.gaps.list.is_empty() {
                 rest.to_mut().read_leading_gaps(depth).await?;
             }
-            let heads = rest.heads(depth, |_| true);
+            let heads = rest.heads(depth, |_| true)?;
             let is_live = matters(&heads.changes.columns[self.layout.first_sum()..], &heads.changes.weights);
             let passed = passes(&heads.changes);
             // For each key that needs another round: the last row of this one, and whether that row is cancelled.
@@ -132,7 +133,7 @@ impl Located {
 
     /// The sum of the rows that may be among the first `depth` of each chosen key, cancelled rows included. Only the first
     /// `depth` of the result are sure to have their whole weights, and a key with fewer has no more.
-    fn heads(&self, depth: usize, is_chosen: impl Fn(usize) -> bool) -> Found {
+    fn heads(&self, depth: usize, is_chosen: impl Fn(usize) -> bool) -> Result<Found> {
         let depth = u32::try_from(depth).unwrap_or(u32::MAX);
         let head = |(key, rows): &(u32, Range<u32>)| (*key, rows.start..rows.end.min(rows.start.saturating_add(depth)));
         let heads = |pick: &Pick<u32>| {
@@ -145,7 +146,10 @@ impl Located {
             prune(&mut picks, by, depth as usize, self.key_count);
             prune_wide(&mut picks, self.layout.rest(), depth as usize);
         }
-        self.add_up(&picks, None, true)
+        // Only now is their size known: the first rows of a key may be far wider than its average.
+        let bytes: usize = picks.iter().map(Pick::bytes).sum();
+        let _unpacked_and_sorted = (bytes > ROUND_BYTES).then(|| Reservation::new(2 * bytes)).transpose()?;
+        Ok(self.add_up(&picks, None, true))
     }
 
     /// Reads gaps until each that remains starts after its key's first `depth` rows. Only keys with gaps are unpacked.
@@ -154,7 +158,7 @@ impl Located {
         while !open.is_empty() {
             let mut is_open = vec![false; self.key_count];
             open.iter().for_each(|&key| is_open[key as usize] = true);
-            let heads = self.heads(depth, |key| is_open[key]);
+            let heads = self.heads(depth, |key| is_open[key])?;
             let rows = Vec::from_iter(heads.by_key(self.key_count));
             let columns = Columns::new(&heads.changes.columns, self.layout.order());
             let is_in_the_way = |gap: &Gap| {
