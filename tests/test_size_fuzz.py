@@ -304,6 +304,17 @@ def test_the_few_very_wide_rows_that_views_make_are_not_all_copied_at_once(launc
     assert peak[0] < 0.75 * MEMORY_MIB
 
 
+def test_a_top_n_whose_best_rows_are_far_wider_than_the_others_stays_within_memory(launch):
+    """From the seed 76304429."""
+    cluster = launch(workers=1, memory="128MiB")
+    cluster.sql(f"CREATE TABLE t ({COLUMNS})", "INSERT INTO t SELECT id, 1, '' FROM generate_series(1000, 100000) ids (id)")
+    for first in range(0, 400, 40):
+        cluster.sql(f"INSERT INTO t SELECT id, 0, repeat(md5(id::text), 5000) FROM generate_series({first}, {first + 39}) ids (id)")
+    with within_memory(cluster.workers[0], 128), cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '12s'")
+        accepted(outcome(connection, "CREATE MATERIALIZED VIEW v AS SELECT * FROM t ORDER BY key, id LIMIT 2000"), UNANSWERED)
+
+
 def test_many_wide_rows_that_differ_only_at_their_ends_stay_within_memory(launch):
     """From the seed 185518979. It passes if they differ at their starts."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
