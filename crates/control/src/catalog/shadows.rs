@@ -10,6 +10,7 @@ use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewStat
 use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
 
 /// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.
+/// It is measured against the inputs, so it also grows as the rows at fault are deleted.
 const GROWTH_BETWEEN_TRIES: u64 = 2;
 
 /// Gives shadows to the ready views that need them by all workers' `reports` of an epoch, and ends those of views that have
@@ -41,7 +42,10 @@ pub(crate) fn observe(
         let ended = present.filter(|(.., cause)| wanted.is_some() || has_caught_up(*cause));
         definitions.extend(ended.map(|(shadow, ..)| Definition::Drop(*shadow)));
         if let Some(cause) = wanted {
-            let view = outgrown.map_or_else(|| view.clone(), |outgrown| partitioned(view, outgrown));
+            // Workers needn't say again that the view's own plan is outgrown.
+            let is_replanned = |it: &&View| it.plan != view.plan || it.truncations != view.truncations;
+            let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
+            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| partitioned(view, outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
             definitions.push(Definition::Create(ids.next().expect("an id"), shadow));
         }
@@ -60,7 +64,8 @@ fn backlog(parts: &[&BuildProgress]) -> Option<Cause> {
     let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
     let (waiting_rows, input_rows) = (sum(|part| part.waiting_rows), sum(|part| part.input_rows));
     let is_refused = parts.iter().flat_map(|part| &part.hopeless).any(|error| error.state == SqlState::REFUSED);
-    (is_refused || BuildProgress::is_cheaper_anew(waiting_rows, input_rows)).then_some(Cause::Backlog(waiting_rows))
+    let per_million = waiting_rows.saturating_mul(1_000_000) / input_rows.max(1);
+    (is_refused || BuildProgress::is_cheaper_anew(waiting_rows, input_rows)).then_some(Cause::Backlog(per_million))
 }
 
 /// Whether a shadow for the cause `wanted` is to take the place of one for the cause `present`.

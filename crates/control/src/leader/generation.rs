@@ -380,8 +380,10 @@ impl LiveGeneration {
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
         }
-        if commands::is_drop(&self.catalog, &command) {
-            self.uncommitted.drops.push((asker, command.clone()));
+        let is_drop = commands::is_drop(&self.catalog, &command);
+        self.uncommitted.drops.extend(is_drop.then(|| (asker, command.clone())));
+        if is_drop || matches!(command.inner(), Command::SetRateLimit(..)) {
+            self.cadence.expedite_commit();
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let is_staging = matches!(command.inner(), Command::Stage(_));
@@ -504,7 +506,8 @@ impl LiveGeneration {
                 self.cadence.skip_epoch();
             }
             let last = Epoch(self.cadence.next_epoch().0 - 1);
-            self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps].concat());
+            let readers = new_readers::note(&self.catalog, &swaps, self.cadence.next_epoch());
+            self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps, readers].concat());
             self.ask(Need::Commit, self.cadence.next_epoch());
         }
     }
@@ -571,10 +574,14 @@ impl LiveGeneration {
     ) {
         let in_background = || reports[0].builds.iter();
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
-        let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
-        // A commit whose own epoch has only just ended is slow, and no outage.
-        let is_outage =
-            self.is_stuck(now) && self.committing.as_ref().is_some_and(|it| it.epoch.next() < self.next_epoch());
+        let usual_gap = builds.load.usual_gap();
+        let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER.max(usual_gap));
+        // A commit whose own epoch has only just ended is slow, and no outage. So is one that takes no longer than usual.
+        let is_outage = self.is_stuck(now)
+            && self
+                .committing
+                .as_ref()
+                .is_some_and(|it| it.epoch.next() < self.next_epoch() && now > it.barrier_at.elapsed + usual_gap);
         let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !is_outage);
         self.unsound = in_background().map(|part| part.view).collect();
         self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
@@ -655,6 +662,12 @@ impl LiveGeneration {
             .filter(|&view| !trailing.leaves_readable(&committing.catalog, view))
             .filter(|&view| last.is_some_and(|last| last.has_had_readable(its_catalog, view)))
             .collect();
+        let mut confirmed_time = confirmed_time(take(&mut committing.times));
+        // A slow clock undoes no time that has passed. That runs on by the uptime, as far as the barrier's bears it out.
+        if let Some(last) = last.filter(|last| confirmed_time < last.confirmed_time) {
+            let run_on = last.confirmed_time + committing.uptime.0.saturating_sub(last.uptime.0);
+            confirmed_time = confirmed_time.max(run_on.min(committing.barrier_at.wall));
+        }
         Some(Action::Publish(Proposal {
             new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
             generation: self.terms.generation,
@@ -663,7 +676,7 @@ impl LiveGeneration {
             members: self.terms.workers.iter().cloned().zip(&uploads).map(member).collect(),
             barrier_at: committing.barrier_at.wall,
             uptime: committing.uptime,
-            confirmed_time: confirmed_time(take(&mut committing.times)),
+            confirmed_time,
             scanned: take(&mut committing.scanned),
             trailing,
             once_readable,
@@ -713,7 +726,7 @@ impl LiveGeneration {
         if !self.goes_on() || now.elapsed < self.not_before() {
             return None;
         }
-        let DueBarrier { epoch, commit, data_epoch } = self.cadence.next(now.elapsed)?;
+        let DueBarrier { epoch, commit, data_epoch, takes_all } = self.cadence.next(now.elapsed)?;
         let (then, uptime) = self.last_uptime;
         let uptime = uptime + (now.elapsed - then).min(self.max_uptime_step);
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
@@ -775,6 +788,7 @@ impl LiveGeneration {
             uptime,
             commit,
             data_epoch,
+            takes_all,
             congested,
             pauses_merges: self.pauses_merges,
             definitions,

@@ -75,7 +75,7 @@ fn a_view_starts_again_unseen_if_clearly_more_changes_wait_than_its_inputs_have_
         to: "renamed".into(),
     });
     story.lose("b").wait(3000).expect_views("renamed ready 10/10 -; w ready 10/10 -");
-    assert_eq!(shadows(&story), [(V, Cause::Backlog(252), "backfilling")]);
+    assert_eq!(shadows(&story), [(V, Cause::Backlog(1_260_000), "backfilling")]);
     assert_eq!(barriers_with(finish(&mut story), "keeps_rows: false"), 1);
     assert_eq!((shadows(&story), story.committed.find("renamed").unwrap().0), (vec![], V));
 }
@@ -88,10 +88,24 @@ fn after_a_refusal_the_view_goes_on_until_twice_as_many_changes_wait() {
         parts(report, NEXT).for_each(|part| part.hopeless = refusal());
     });
     story.wait(60_000).expect_views("v ready 10/10 -; w ready 10/10 -");
-    assert_eq!((shadows(&story), story.committed.superseded().count()), (vec![(V, Cause::Backlog(400), "failed")], 0));
-    assert_eq!(shadows(story.symptoms(backlog::<401>).wait(2000)), [(V, Cause::Backlog(802), "backfilling")]);
+    assert_eq!(
+        (shadows(&story), story.committed.superseded().count()),
+        (vec![(V, Cause::Backlog(2_000_000), "failed")], 0)
+    );
+    assert_eq!(shadows(story.symptoms(backlog::<401>).wait(2000)), [(V, Cause::Backlog(4_010_000), "backfilling")]);
     story.trailing.clear();
     assert_eq!(shadows(story.wait(2000)), []);
+}
+
+#[test]
+fn or_until_most_rows_of_its_inputs_are_gone() {
+    let mut story = trailing(|barrier, report| {
+        backlog::<400>(barrier, report);
+        parts(report, NEXT).for_each(|part| part.hopeless = refusal());
+    });
+    assert_eq!(shadows(&story)[0].2, "failed");
+    story.symptoms(|_, report| parts(report, V).for_each(|part| (part.waiting_rows, part.input_rows) = (200, 1)));
+    assert_eq!(shadows(story.wait(2000))[0].2, "backfilling");
 }
 
 #[test]
@@ -124,6 +138,22 @@ fn the_refused_shadow_of_an_outgrown_view_is_tried_again_ever_less_often() {
     });
     story.wait(100_000).expect_views("v ready 10/10 -; w ready 10/10 -");
     assert_eq!(barriers_with(&story, ":failed"), 5);
+}
+
+#[test]
+fn the_shadow_of_an_outgrown_view_waits_for_room_only_while_no_view_waits_for_it() {
+    for trails in [false, true] {
+        let mut story = ready();
+        story.trailing.extend([V, W].into_iter().filter(|_| trails));
+        story.costs.insert(NEXT, 1700);
+        story.symptoms(|barrier, report| {
+            outgrown(barrier, report);
+            (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+        });
+        let took = |it: &Story| 100 + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>();
+        story.live(10, false, took).resume().finish_stages("a", 2).live(20, false, took);
+        assert_eq!(barriers_with(&story, "keeps_rows") > 0, trails);
+    }
 }
 
 #[test]

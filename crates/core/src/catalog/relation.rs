@@ -75,6 +75,8 @@ pub struct Relation {
     pub writer_zones: BTreeSet<String>,
     /// The name that its primary key was given, if any: see [`Self::constraint_name`].
     pub key_name: Option<String>,
+    /// If it is a temporary table, the name of its session's worker.
+    pub session_worker: Option<String>,
 }
 
 /// A table's retention.
@@ -89,6 +91,9 @@ pub struct Expiry {
 }
 
 impl Expiry {
+    /// The name under which a table's offsets have the zone that its streams were last found in. No stream or source has that name.
+    pub const PRODUCER: &str = "";
+
     /// The same retention, with these zones too.
     pub fn with_zones<'a>(self, more: impl IntoIterator<Item = &'a String>) -> Self {
         let zones = BTreeSet::from_iter(more.into_iter().cloned().chain(self.zones));
@@ -162,6 +167,7 @@ impl Relation {
             expiry: None,
             writer_zones: BTreeSet::new(),
             key_name: None,
+            session_worker: None,
         }
     }
 

@@ -219,6 +219,11 @@ impl View {
         self.shadow.is_some_and(|shadow| matches!(shadow.cause, Cause::Backlog(_)))
     }
 
+    /// If it is the shadow of a view that has outgrown its plan, that view.
+    pub fn relieves(&self) -> Option<RelationId> {
+        self.shadow.filter(|shadow| shadow.cause == Cause::Outgrown).map(|shadow| shadow.of)
+    }
+
     /// Whether its backfill brings back a view that had its capacity in the cluster. It is then held back no more than
     /// a view that trails.
     pub fn has_had_capacity(&self) -> bool {
@@ -250,7 +255,8 @@ pub struct Shadow {
 /// Why a view is built again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
-    /// It trails by this many changes, and catching up would cost more or has failed. It takes no steps meanwhile.
+    /// It trails by this many changes for each million rows of its inputs, and catching up would cost more or has failed. It takes no
+    /// steps meanwhile.
     Backlog(u64),
     /// Its broadcast joins have become too large.
     Outgrown,

@@ -16,7 +16,7 @@ use seamline_sql::TransactionMode;
 use tokio::time::Instant;
 
 use super::Block;
-use super::held::Held;
+use super::held::{EarlierReads, Held};
 use super::pin::Pin;
 use super::settings::{Settings, on_or_off};
 
@@ -52,6 +52,7 @@ pub struct Transaction {
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
     pub held: Held,
+    pub earlier_reads: EarlierReads,
     pub savepoints: Vec<Savepoint>,
     /// How many savepoints it has made, with those that are gone. This dates its cursors and portals.
     pub savepoints_made: usize,
@@ -96,16 +97,17 @@ impl Transaction {
             settings_before: settings.clone(),
             pin: None,
             held: Held::default(),
+            earlier_reads: EarlierReads::default(),
             savepoints: Vec::new(),
             savepoints_made: 0,
         }
     }
 
-    /// What `now()` gives in its writes: when it began, by this worker's clock or the cluster's, whichever is later. Rows
-    /// that were stamped by a clock that is behind would expire too soon.
+    /// What `now()` gives in its writes: when it began, unless a commit shows that this worker's clock is behind. Rows
+    /// that were stamped by such a clock would expire too soon.
     pub fn now(&mut self, snapshot: &dyn Snapshot) -> SystemTime {
         self.first_epoch.get_or_insert(snapshot.epoch());
-        *self.now.get_or_insert_with(|| self.started_at.max(snapshot.time() - self.began.elapsed()))
+        *self.now.get_or_insert_with(|| self.started_at.max(snapshot.confirmed_time() - self.began.elapsed()))
     }
 
     /// Whether all its statements read one commit. For a string, see [`super::isolation`].

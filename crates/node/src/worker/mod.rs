@@ -298,7 +298,7 @@ impl Shared {
         for put in puts.iter().filter(|_| assignment.terms.suspects_damage) {
             self.snapshots.try_put(put).await?;
         }
-        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write)).await?;
+        let capacity = assignment.inbox.capacity_for(std::slice::from_ref(&write), None).await?;
         let commits = match sender {
             Some(link) => Some(calls::confirm(link, &assignment).await?),
             None => None,
@@ -450,6 +450,10 @@ impl Cluster for Worker {
 
     async fn scans(&self) -> Result<Vec<PartitionScan>> {
         self.0.patiently(|| self.0.listed_scans()).await
+    }
+
+    fn worker_name(&self) -> &str {
+        &self.0.me.name
     }
 
     fn publish_sessions(&self, sessions: Arc<dyn Sessions>) {

@@ -20,15 +20,19 @@ use std::sync::Arc;
 
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
+use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 pub use self::claim::define;
 use self::receiver::{Receiver, Record};
+use super::TIMEOUT;
+use super::connection::{Connection, Purpose, for_client, within};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
 use crate::sink::{Destination, changes_since, input, session};
+use crate::vault::Vault;
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -44,7 +48,7 @@ struct Settings {
 }
 
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
-    let (job, mut refusal) = (&job, None);
+    let (job, mut refusal, mut skips_changes) = (&job, None, false);
     let report = &|trouble: &_| job.report(id, Some(trouble));
     loop {
         let refusal = &mut refusal;
@@ -53,14 +57,24 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
             async move {
                 let settings = job.vault.open(&sink.sink.as_ref().expect("a sink").settings)?;
                 let receiver = Receiver::connect(settings, &sink, catalog, report, refusal).await?;
-                Ok(Transactions { receiver, record: None })
+                Ok(Transactions { receiver, record: None, skips_changes })
             }
         };
         if let Err(error) = contained(session(job, &*cluster, id, connect)).await {
             report(&error);
+            // The changes can be damaged while the rows are sound, as after a truncation, so the two are tried in turn.
+            skips_changes = error.is_damage() && !skips_changes;
         }
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// Gives a sink another password. It logs in first, so that a wrong one is refused.
+pub async fn set_password(sink: &mut Sink, Secret(password): Secret, vault: &Vault) -> Result<()> {
+    let mut settings: Settings = vault.open(&sink.settings)?;
+    settings.database.password = password;
+    within(TIMEOUT, Connection::open(&settings.database, Purpose::Sql)).await.map_err(for_client)?;
+    vault.seal(&settings, settings.database.has_password()).map(|sealed| sink.settings = sealed)
 }
 
 /// Has the receiver take each commit in one transaction.
@@ -68,11 +82,14 @@ struct Transactions<'a> {
     receiver: Receiver<'a>,
     /// What the present one has locked.
     record: Option<Record>,
+    /// Whether the next one is to have all rows, whatever its record says.
+    skips_changes: bool,
 }
 
 impl Destination for Transactions<'_> {
     async fn begin(&mut self) -> Result<()> {
-        self.record = self.receiver.begin().await?;
+        let skips_changes = std::mem::take(&mut self.skips_changes);
+        self.record = self.receiver.begin().await?.filter(|_| !skips_changes);
         Ok(())
     }
 
