@@ -90,6 +90,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
+- [A few very wide rows were copied three times at once](wide-rows-travelled-loose.md)
 - [A field in another case displaced the one with a Kafka column's name](kafka-field-in-another-case.md)
 - [A flaky store kept a leader from committing](commits-on-a-flaky-store.md)
 - [A flood made all views late when its machine slowed down](flood-on-a-machine-that-slowed-down.md)
@@ -122,6 +123,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lone worker's slow clock lost rows to a retention](lone-slow-clock-lost-rows.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
+- [A long read reserved half of a small worker for batches that it never made](phantom-reservation-of-a-long-read.md)
 - [A lookup read all of a large key whose runs were negated](negated-key-read-whole.md)
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
 - [A lost second copy was never noticed](lost-spare-unnoticed.md)
@@ -234,6 +236,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A test failed on a row that a `MATERIALIZED` query had left out](tests-crossed-a-fence.md)
 - [A test of a `jsonb` column panicked, and ended its view](unused-dictionary-entries.md)
 - [A test was carried across an equality to a column of another type](test-carried-across-a-cast.md)
+- [A top N asked for room by its average row](heads-wider-than-their-average.md)
 - [A top N whose stored rows all went at once was never built again](top-n-refilled-and-never-rebuilt.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
@@ -336,6 +339,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
+- [Freed memory took a small worker past its `--memory`](freed-memory-stayed-resident.md)
 - [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
 - [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
