@@ -47,7 +47,7 @@ Then CI saw seed 2 at 351 MiB. Its peaks, on a debug build at a load of over 100
 | none | 20 | 252 to 312 |
 | the allocator keeps no freed memory at all, alone | 5 | 221 to 270 |
 | [wide rows travel as blocks](bugs/wide-rows-travelled-loose.md), and large allocations give freed memory back from 3/4 of the limit on | 10 | 248 to 296 |
-| the same, and [none is kept within 192 MiB of the limit](bugs/freed-memory-stayed-resident.md), the ledger acts a sixteenth early, and a digest makes no copy | 8 | 238 to 254 |
+| the same, and [none is kept within 192 MiB of the limit](bugs/freed-memory-stayed-resident.md), the ledger acts a sixteenth early, and a digest makes no copy | 12 | 229 to 257 |
 
 Giving memory back late left up to 125 MiB beyond the live blocks, and never keeping it 75. The likely reason, not shown directly, is that pages of small blocks are placed in what was kept, and are then resident as a whole.
 
