@@ -313,3 +313,25 @@ def test_a_transactions_marker_is_no_gap(stack, cluster, mock):
         producer.commit_transaction()
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text) {mock.source('t', format='upsert-json')}")
     assert cluster.sql("SELECT * FROM t") == [(1, 2, "long")]
+
+
+def test_an_unread_truncation_is_no_lost_tombstone(topic, cluster, tmp_path):
+    topic.create()
+    events = Debezium(n=INT)
+    topic.send_each(events.at(1, 1).insert(id=1, n=1))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int) {topic.source('t', format='debezium-json')}")
+    cluster.kill()
+    topic.send_each(events.at(2, 2).event("t"), events.at(3, 3).insert(id=2, n=1), events.at(4, 4).update(id=2, n=2))
+    topic.remove(2)
+    reboot_with_slow_clocks(cluster, tmp_path)
+    await_offsets(cluster, {"t/0": 3})
+    assert cluster.sql("SELECT * FROM t") == [(2, 2)]
+
+
+def test_another_producer_of_events_may_leave_out_an_array_that_is_null(topic, cluster):
+    topic.create()
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, tags text[]) {topic.source('t', format='debezium-json')}")
+    source = {"connector": "mongodb", "ts_ms": int(1000 * (time.time() + 30))}
+    topic.send_each(({"id": 1}, {"op": "c", "after": {"id": 1}, "source": source}))
+    await_offsets(cluster, {"t/0": 0})
+    assert cluster.sql("SELECT * FROM t") == [(1, None)]

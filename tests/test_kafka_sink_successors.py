@@ -126,3 +126,14 @@ def test_a_sink_can_be_created_again_after_its_schema_was_renamed(stack, mock, l
         cluster.sql(sink(mock, "t", name="live.other"))
     cluster.sql(sink(mock, "t", name="live.s"), "UPDATE t SET id = 2")
     topic.await_rows([(2,)])
+
+
+def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema(stack, mock, launch):
+    cluster = launch(workers=1)
+    mock.create("out", 1)
+    cluster.sql("CREATE SCHEMA staging", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    cluster.sql(sink(mock, "t", name="s"))
+    stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
+    one_broker = mock.settings["bootstrap.servers"].split(",")[0]
+    with refused("22023", 'a sink named "s"'):
+        cluster.sql(sink(mock, "t", name="staging.s", brokers=one_broker))

@@ -79,7 +79,7 @@ fn count_messages(both @ Reread { target, .. }: &Reread, ranges: &Ranges, ledger
             }
         })
     };
-    both.messages(ranges, |found| found.offset < ranges[&found.partition].end, count).map(drop)
+    both.messages(both.decoder()?, ranges, |found| found.offset < ranges[&found.partition].end, count).map(drop)
 }
 
 fn count_rows(both @ Reread { target, .. }: &Reread, ledger: &mut Ledger<Tally>) -> Result<()> {

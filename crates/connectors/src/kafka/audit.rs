@@ -84,7 +84,9 @@ fn strike_out_keys_with_messages(both: &Reread, ledger: &mut Ledger<()>) -> Resu
             }
             Ok(())
         };
-        read_until = both.messages(&unread, |_| true, strike_out)?.offsets;
+        let mut decoder = both.decoder()?;
+        decoder.ignores_truncations = true;
+        read_until = both.messages(decoder, &unread, |_| true, strike_out)?.offsets;
     }
     Ok(())
 }

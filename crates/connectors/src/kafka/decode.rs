@@ -60,6 +60,8 @@ pub struct Decoder {
     expectations: BTreeMap<usize, Expectation>,
     /// Whether the table is to be emptied before these rows.
     truncates: bool,
+    /// Whether it keeps the rows before a truncation, as a reader that looks for keys needs.
+    pub ignores_truncations: bool,
     /// That of the deletion which is to be repeated before the next message.
     to_repeat: Option<Stamp>,
     repeats_deletion: bool,
@@ -92,6 +94,7 @@ impl Decoder {
             null_arrays: BTreeMap::new(),
             expectations: BTreeMap::new(),
             truncates: false,
+            ignores_truncations: false,
             to_repeat: None,
             repeats_deletion: false,
             rows: Rows::new(target),
@@ -154,6 +157,7 @@ impl Decoder {
                 // Without its key and its value, the reject is neither superseded nor decoded again.
                 self.pass_over(partition, offset, reason);
             }
+            Ok(Effect::Truncation) if self.ignores_truncations => {}
             Ok(Effect::Truncation) => {
                 self.clear();
                 self.rejected.clear();

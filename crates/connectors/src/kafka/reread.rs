@@ -48,15 +48,18 @@ impl Reread {
         thread::spawn(open, |both| compare(both))?.await
     }
 
+    pub fn decoder(&self) -> Result<Decoder> {
+        Decoder::new(self.target.clone(), &self.topic.brokers.settings, History::default(), RowSizes::default())
+    }
+
     /// Decodes those of the messages in these ranges, and of a few behind them, that are wanted.
     pub fn messages(
         &self,
+        mut decoder: Decoder,
         ranges: &Ranges,
         is_wanted: impl Fn(&Found) -> bool,
         mut visit: impl FnMut(Decoded) -> Result<()>,
     ) -> Result<Reached> {
-        let settings = &self.topic.brokers.settings;
-        let mut decoder = Decoder::new(self.target.clone(), settings, History::default(), RowSizes::default())?;
         let reached =
             self.topic.read(ranges, |found @ Found { partition, offset, timestamp_ms, key, value, .. }| {
                 if is_wanted(&found) {

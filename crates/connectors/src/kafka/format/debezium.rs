@@ -348,7 +348,10 @@ impl Events {
         let columns = &after.columns().all;
         let is_left_out = |&column: &usize| {
             let Some((element, at)) = columns[column].ty.element().zip(position) else { return false };
-            let is_overdue = at.time_ms > self.began_ms && !table.was_added(column) && !self.history.has_seen(column);
+            let is_overdue = at.is_exact()
+                && at.time_ms > self.began_ms
+                && !table.was_added(column)
+                && !self.history.has_seen(column);
             (element == Type::Interval || is_overdue)
                 && !columns[column].declared.is_ignored
                 && !columns[column].name.is_empty()

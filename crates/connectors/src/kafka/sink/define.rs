@@ -63,8 +63,12 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"", other.name)));
     }
     let (name, settings) = (sink.name.clone(), connection.clone());
+    // Its schema may have been renamed since it last wrote; unless the writer may be its namesake in another schema.
+    let is_namesake = |other: &Relation| other.sink.is_some() && split(&other.name).1 == split(&name).1;
+    let has_namesake = catalog.iter().any(|(_, other)| is_namesake(other));
+    let is_own = move |writer: &str| writer == name || !has_namesake && split(writer).1 == split(&name).1;
     let open = move || Topic::new(settings, CancellationToken::new());
-    let claimed = thread::spawn(open, move |topic| claim(topic, &name))?;
+    let claimed = thread::spawn(open, move |topic| claim(topic, is_own))?;
     let predecessor = claimed.await.map_err(|error| invalid(error.message))?;
 
     let format = match registry {
@@ -103,8 +107,8 @@ fn check_key(key: &[Field]) -> Result<()> {
     Ok(())
 }
 
-/// Creates the topic, or checks that its first message is of a sink with this name. Its schema may have been renamed since.
-fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
+/// Creates the topic, or checks that its first message is of a sink whose name `is_own`.
+fn claim(topic: &Topic, is_own: impl Fn(&str) -> bool) -> Result<Option<Predecessor>> {
     let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
     if bounds.ends.is_empty() {
         return create(settings).map(|()| None);
@@ -118,7 +122,7 @@ fn claim(topic: &Topic, name: &str) -> Result<Option<Predecessor>> {
     });
     match first {
         None => read.map(|_| None),
-        Some(Some(writer)) if split(&writer.name).1 == split(name).1 => find_predecessor(topic, all),
+        Some(Some(writer)) if is_own(&writer.name) => find_predecessor(topic, all),
         Some(writer) => Err(invalid(format!(
             "topic \"{}\" has messages of {}, whose keys this sink would delete",
             settings.topic,
