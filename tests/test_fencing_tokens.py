@@ -12,8 +12,8 @@ from harness import Stream, patiently, until
 SCHEMA = pa.schema([("n", pa.int64())])
 
 
-def new_token(cluster):
-    question = json.dumps({"table": "log", "producer": "p"}).encode()
+def new_token(cluster, table="log"):
+    question = json.dumps({"table": table, "producer": "p"}).encode()
     with contextlib.suppress(flight.FlightUnavailableError):
         [answer] = flight.connect(cluster.workers[0].flight).do_action(("next_offset", question))
         return json.loads(answer.body.to_pybytes())["token"]
@@ -100,3 +100,15 @@ def test_a_stream_that_stays_open_through_two_swaps_writes_nothing_after_its_suc
     with pytest.raises(flight.FlightUnavailableError, match="connect again"):
         send(older, 2, 666)
     assert cluster.sql("FLUSH", "SELECT n FROM log") == [(1,)]
+
+
+def test_a_token_that_a_table_brings_along_fences_older_ones_of_its_new_name(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint); CREATE TABLE other (n bigint)")
+    older = until(lambda: new_token(cluster), "it has a token")
+    newer = until(lambda: new_token(cluster, "other"), "its successor has one")
+    cluster.sql(SWAP)
+    send(Stream(cluster, "log", SCHEMA, token=newer), 1, 1)
+    cluster.sql(SWAP)
+    with pytest.raises(pa.ArrowException, match="has taken over"):
+        send(Stream(cluster, "log", SCHEMA, token=older), 1, 666)

@@ -242,7 +242,7 @@ impl Shared {
         drop(undecided.lock().await);
         let page = assignment.producers.positions.lock()[&key].offset.clone();
         assignment.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
-        if token == Token::Wanted || !is_own(latest) && latest != committed {
+        if token == Token::Wanted || !is_own(latest) && latest != committed || latest & !ADOPTED > of_name {
             commit_token(&assignment, &key, &by_name).await?;
         }
         let opened = Opened { admitted: page.last, token: latest };
