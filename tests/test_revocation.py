@@ -288,9 +288,11 @@ def test_a_revoke_holds_for_a_table_that_was_dropped_and_created_again(cluster):
     ana = team.log_in(cluster, "ana")
     ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
     cluster.sql("DROP TABLE orders; CREATE TABLE orders (n int); GRANT SELECT ON orders TO analysts")
-    cluster.sql("REVOKE SELECT ON orders FROM analysts")
-    with refused("42501"):
-        ana.execute("SELECT * FROM orders")
+    for change in "REVOKE SELECT ON orders FROM analysts", "ALTER TABLE orders RENAME TO old", "DROP TABLE old":
+        cluster.sql(change)
+        with refused("42501"):
+            ana.execute("SAVEPOINT s; SELECT * FROM orders")
+        ana.execute("ROLLBACK TO s")
 
 
 def test_verify_quotes_no_reject_to_a_reader_of_the_view(cluster, mock):

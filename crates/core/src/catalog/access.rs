@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Catalog;
+use super::access_history::Identity;
 use super::name::split;
 use crate::access::{Acl, Grant, Principal, Privileges, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
@@ -102,8 +103,9 @@ impl Catalog {
 
     /// The list of one of its objects in a `later` catalog, whatever that calls it.
     ///
-    /// One that has been dropped keeps the grants that were not revoked, on it or on the `namesake` that stands in its place.
-    /// A relation also has the grants on that, if their owner is the same.
+    /// One that has been dropped keeps the grants that were not revoked, on it or on what may have taken its place: its
+    /// `namesake`, any other that had its name, and for a schema any newer one.
+    /// A relation also has the grants on that namesake, if their owner is the same.
     fn acl_in<'a>(&self, later: &'a Self, object: &Securable, namesake: Option<&Securable>) -> Cow<'a, Acl> {
         let (then, now) = (&self.access_history, &later.access_history);
         let identity = then.identity(object);
@@ -111,13 +113,27 @@ impl Catalog {
             return later.acl(same);
         }
         let (mut acl, other) = (self.acl(object).into_owned(), namesake.map(|it| now.identity(it)));
+        let may_stand_in = |it: &Identity, name: &str| {
+            let is_new_schema = it.is_of_schema() && then.bearer(it).is_none();
+            let is_alike =
+                it.is_of_schema() == identity.is_of_schema() && (name == self.own_name(object) || is_new_schema);
+            is_alike || *it == identity || Some(it) == other.as_ref()
+        };
         acl.grants.retain(|Grant { grantee, .. }| match now.reaches_back_to(then) {
-            true => !other.iter().chain([&identity]).any(|it| now.has_lost(it, grantee) && !then.has_lost(it, grantee)),
+            true => !now
+                .lost_by(grantee)
+                .any(|(it, name)| may_stand_in(it, name) && then.lost_by(grantee).all(|(old, _)| old != it)),
             false => *grantee == acl.owner,
         });
         let heir = namesake.filter(|it| matches!(it, Securable::Relation(_))).map(|it| later.acl(it));
         acl.grants.extend(heir.filter(|it| it.owner == acl.owner).map(|it| it.grants.clone()).unwrap_or_default());
         Cow::Owned(acl)
+    }
+
+    /// The name of a schema, or that of a relation within its schema.
+    fn own_name<'a>(&'a self, object: &'a Securable) -> &'a str {
+        let relation = if let Securable::Relation(id) = object { self.get(*id) } else { None };
+        relation.map(|it| split(&it.name).1).or(object.schema()).unwrap_or_default()
     }
 
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).
@@ -176,8 +192,9 @@ impl Catalog {
             BTreeSet::from_iter(grants.map(|it| it.grantee.clone()))
         };
         let (before, after) = (readers(&self.acl(object)), readers(new));
+        let name = self.own_name(object).to_owned();
         for grantee in before.symmetric_difference(&after) {
-            Arc::make_mut(&mut self.access_history).note_right(object, grantee, after.contains(grantee));
+            Arc::make_mut(&mut self.access_history).note_right(object, &name, grantee, after.contains(grantee));
         }
     }
 

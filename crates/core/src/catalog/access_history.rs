@@ -3,7 +3,7 @@
 //! A block or a cursor reads on in a relation or a schema that has been renamed, replaced or dropped. So each object has an
 //! [`Identity`], by which a later catalog finds its grants. Those are dropped with it, but its revocations are kept for a while.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,15 +21,22 @@ pub(super) struct Identity {
     serial: u64,
 }
 
+impl Identity {
+    pub fn is_of_schema(&self) -> bool {
+        matches!(self.first, Securable::Schema(_))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct AccessHistory {
     /// The identities of the objects that exist, where those are not just their names or ids.
     identities: BTreeMap<Securable, Identity>,
     last_serial: u64,
-    /// For the objects that exist, the grantees that have lost the right to read them, and have not got it back.
-    revoked: BTreeMap<Identity, BTreeSet<Principal>>,
+    /// For the objects that exist, the grantees that have lost the right to read them, and have not got it back. Each comes with the
+    /// name that the object had then, without any schema.
+    revoked: BTreeMap<Identity, BTreeMap<Principal, String>>,
     /// The same for those that were dropped last, oldest first.
-    of_dropped: VecDeque<(Identity, Principal)>,
+    of_dropped: VecDeque<(Identity, Principal, String)>,
     /// How many of those there have ever been.
     of_dropped_count: u64,
 }
@@ -58,10 +65,10 @@ impl AccessHistory {
     }
 
     /// Notes that a grantee has gained or lost the right to read an object.
-    pub fn note_right(&mut self, object: &Securable, grantee: &Principal, is_held: bool) {
+    pub fn note_right(&mut self, object: &Securable, name: &str, grantee: &Principal, is_held: bool) {
         let identity = self.identity(object);
         if !is_held {
-            self.revoked.entry(identity).or_default().insert(grantee.clone());
+            self.revoked.entry(identity).or_default().insert(grantee.clone(), name.into());
         } else if let Some(revoked) = self.revoked.get_mut(&identity) {
             revoked.remove(grantee);
         }
@@ -70,17 +77,18 @@ impl AccessHistory {
     pub fn note_drop(&mut self, object: &Securable) {
         let identity = self.identity(object);
         self.identities.remove(object);
-        for grantee in self.revoked.remove(&identity).unwrap_or_default() {
-            self.of_dropped.push_back((identity.clone(), grantee));
+        for (grantee, name) in self.revoked.remove(&identity).unwrap_or_default() {
+            self.of_dropped.push_back((identity.clone(), grantee, name));
             self.of_dropped_count += 1;
         }
         self.of_dropped.drain(..self.of_dropped.len().saturating_sub(MAX_OF_DROPPED));
     }
 
-    /// Whether a grantee is known to have lost the right to read an object.
-    pub fn has_lost(&self, identity: &Identity, grantee: &Principal) -> bool {
-        self.revoked.get(identity).is_some_and(|all| all.contains(grantee))
-            || self.of_dropped.iter().any(|(object, role)| object == identity && role == grantee)
+    /// The objects that a grantee is known to have lost the right to read, with the names that they had then.
+    pub fn lost_by<'a>(&'a self, grantee: &'a Principal) -> impl Iterator<Item = (&'a Identity, &'a String)> {
+        let existing = self.revoked.iter().filter_map(|(object, all)| Some((object, all.get(grantee)?)));
+        existing
+            .chain(self.of_dropped.iter().filter(move |it| it.1 == *grantee).map(|(object, _, name)| (object, name)))
     }
 
     /// Whether it still has all revocations since an `earlier` history.
