@@ -18,7 +18,7 @@ use seamline_core::write::Put;
 use seamline_core::{RelationId, Result};
 use seamline_dataflow::offsets;
 
-use super::producers::Key;
+use super::offsets::Key;
 
 /// How many digests a full page has.
 const PAGE_LEN: u64 = 128;

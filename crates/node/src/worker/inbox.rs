@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::credit_gate::{CreditGate, Ticket};
 use super::inflow::{Inflow, Rate};
-use super::producers::Key;
+use super::offsets::Key;
 use super::recovering;
 use super::reporter::Reporter;
 

@@ -6,11 +6,13 @@ use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use seamline_core::{Commit, Extent, Result};
+use seamline_core::{Commit, Extent, RelationId, Result};
 
 /// The most bytes of a list that is kept. They stay on the account of the client that read them first.
 const MAX_BYTES: usize = 128 << 10;
 
+/// A table, and a producer's name.
+pub(super) type Key = (RelationId, String);
 type Streams = Vec<BoxStream<'static, Result<RecordBatch>>>;
 
 #[derive(Default)]

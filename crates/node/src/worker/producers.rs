@@ -35,6 +35,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::Origin;
+use super::offsets::Key;
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
 use crate::network::{Encoded, Link, Purpose, Token, unavailable};
@@ -52,9 +53,6 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TOKEN_COUNTER_BITS: u32 = 12;
 /// Marks a table's latest token if another table has given that out.
 const ADOPTED: u64 = 1 << 63;
-
-/// A table, and a producer's name.
-pub(super) type Key = (RelationId, String);
 
 /// The producers whose home is one assignment.
 #[derive(Default)]
