@@ -28,7 +28,7 @@ use seamline_core::catalog::Definition;
 use seamline_core::cluster::{Acknowledgement, Digest, Producer, StreamBatch};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Put, Transaction, Write};
-use seamline_core::{Catalog, Epoch, Error, Generation, Ownership, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, Generation, Ownership, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
