@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import team
+from harness import known_issue, shows_bug, team
 
 
 @pytest.fixture
@@ -42,3 +42,12 @@ def test_a_block_reads_on_when_a_schema_that_it_may_not_use_takes_the_name(schem
     cluster, block = schemas
     cluster.sql("DROP SCHEMA live CASCADE; ALTER SCHEMA next RENAME TO live")
     assert block.execute("SELECT * FROM live.m").fetchall() == []
+
+
+@known_issue("a block goes by the schema that its table had, even once that is dropped")
+def test_a_revocation_holds_for_a_table_that_has_left_a_dropped_schema(schemas):
+    cluster, block = schemas
+    cluster.sql("GRANT USAGE ON SCHEMA next TO ana; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
+    cluster.sql("DROP SCHEMA live", "REVOKE USAGE ON SCHEMA next FROM ana")
+    with shows_bug(), pytest.raises(psycopg.errors.InsufficientPrivilege):
+        block.execute("SELECT * FROM live.m")
