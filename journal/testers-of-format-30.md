@@ -30,6 +30,9 @@ Recovery missed its 60 s twice in one run, while the machine was starved. That s
 | fixes to | finds | worst | not covered |
 | --- | --: | --- | --- |
 | clocks, workers' health and the operator's tools | 2 | A leader's fast clock dated writes ahead, so that a `DELETE` took live rows. It was new. | the read probe, the scrub and awaited indexes were only read |
+| connectors | 7 | A sink took the topic of its namesake in another schema. Six were new. | copies that give up; zstd |
+| transactions and rights | 7 | A block got a revoked right back, which was new. A serializable string still lost a row. | large loads beside sinks |
+| load control, long epochs and memory | 1 | A view was built again on a replacement that hadn't been swapped in. That fix was replaced. | batches that stay in the inbox: one flood timed out, untraced |
 
 ## Seen once, or only read
 
