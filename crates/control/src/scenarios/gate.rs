@@ -76,7 +76,7 @@ fn any_number_of_workers_go_once_they_have_stopped_commits_or_streams_for_twenty
         story.stall(if probe == Probe::Log { |_| false } else { UPLOADS });
         assert_eq!(starts(story.suspicion(&SIX[2..], probe, 19_000)), "");
         assert_eq!(story.suspicion(&SIX[2..], probe, 2_000).who_is_out(), "cdef");
-        let owners = starts(&mut story);
+        let owners = story.trace.iter().rev().find_map(|line| line.strip_prefix("start ")?.split(' ').next()).unwrap();
         assert_eq!(['a', 'b'].map(|name| owners.matches(name).count()), [30, 30]);
         story.resume().probe_takes = |_, _, _| 10;
         assert_eq!(story.wait(30_000).commit.as_ref().unwrap().members.len(), 6);
