@@ -120,7 +120,8 @@ def test_random_lookups_give_postgresql_s_rows_as_tables_change(oracle):
             )
     [[access]] = oracle.cluster.sql("EXPLAIN SELECT * FROM orders WHERE customer = 1 AND placed > '2025-02-01'")
     assert access == "scan a range of 1 key's rows in index by_customer"
-    oracle.same("SELECT substring(indexdef FROM 'USING.*') FROM pg_indexes WHERE indexname = 'by_customer'")
+    oracle.same("""SELECT substring(indexdef FROM 'USING.*') FROM pg_indexes
+        WHERE indexname = 'by_customer' AND schemaname = current_schema()""")
 
 
 def test_an_index_is_hashed_by_all_its_columns_if_the_first_has_few_values(oracle):
