@@ -309,6 +309,24 @@ def test_strings_update_and_read_a_row_that_a_stream_keeps_changing(cluster):
     until(lambda: rows(cluster) == [(0, sent[-1]), *((n, n) for n in sent)], "all batches have been applied")
 
 
+@pytest.mark.timed
+@pytest.mark.parametrize("table", ["first", "second"])
+def test_a_serializable_string_reads_any_table_of_a_slot_that_keeps_changing(cluster, table):
+    with Upstream() as upstream:
+        for name in "first", "second":
+            upstream.sql(f"CREATE TABLE {name} (id int PRIMARY KEY, n int); INSERT INTO {name} VALUES (1, 0)")
+            cluster.sql(f"CREATE TABLE {name} {upstream.source(name)}")
+        cluster.sql("CREATE TABLE seen (n int)")
+        with repeating(lambda n: upstream.sql(f"UPDATE first SET n = {n}; UPDATE second SET n = {n}")) as last:
+            until(lambda: rows(cluster, table) != [(1, 0)], "the changes come")
+            string = f"INSERT INTO seen SELECT n FROM {table} WHERE id = 1; SELECT pg_sleep(0.5)"
+            cluster.sql("SET default_transaction_isolation = serializable", string, string, string)
+        until(
+            lambda: rows(cluster, "first") == rows(cluster, "second") == [(1, last.result())],
+            "both have the last change",
+        )
+
+
 @known_issue("a slow string that has read its rows never commits while a stream keeps changing them", strict=False)
 def test_a_slow_string_updates_and_reads_a_row_that_a_stream_keeps_changing(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")

@@ -245,6 +245,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A top N whose stored rows all went at once was never built again](top-n-refilled-and-never-rebuilt.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
+- [A transaction that read any but the first table of a slot starved](pause-saw-one-table-of-a-slot.md)
 - [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
 - [A user with only `INSERT` could overwrite any row](insert-right-replaced-rows.md)
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)

@@ -132,18 +132,37 @@ pub(super) enum Origin {
 }
 
 impl Admitted {
-    /// Takes all but the batches of the streams into `paused` tables, and those after the last of their origin that `fits`.
+    /// Takes all but the batches that [wait for](waiting_for) `paused` tables, and those after the last of their origin that `fits`.
     fn take_except(&mut self, paused: &[RelationId], mut fits: Vec<bool>) -> Vec<Entry> {
-        let mut origins = BTreeSet::from([&Origin::Statements]);
-        for (entry, fits) in self.entries.iter_mut().zip(&mut fits).rev() {
+        let batches = self.entries.iter().map(|entry| (&entry.origin, &entry.batch));
+        let (mut origins, are_paused) = (BTreeSet::from([&Origin::Statements]), waiting_for(paused, batches));
+        for ((entry, fits), is_paused) in self.entries.iter_mut().zip(&mut fits).zip(are_paused).rev() {
             origins.extend((replace(&mut entry.is_overdue, true) || *fits).then_some(&entry.origin));
-            let is_paused = entry.batch.offsets.first().is_some_and(|(table, ..)| paused.contains(table));
             *fits = origins.contains(&entry.origin) && !is_paused;
         }
         *self = Self { entries: take(&mut self.entries), ..Self::default() };
         let mut fits = fits.into_iter();
         self.entries.extract_if(.., |_| fits.next() == Some(true)).collect()
     }
+}
+
+/// Which of some `batches`, in their order, wait while tables are `paused`: those with an offset of such a table, and those that would
+/// overtake them. A connector's batch can span tables, and one without offsets may be any connector's.
+fn waiting_for<'a>(paused: &[RelationId], batches: impl Iterator<Item = (&'a Origin, &'a Batch)>) -> Vec<bool> {
+    let (mut held_tables, mut held_origins) = (BTreeSet::from_iter(paused.iter().copied()), BTreeSet::new());
+    let waits = |(origin, Batch { offsets, .. }): (&'a Origin, &'a Batch)| {
+        let tables = || offsets.iter().map(|&(table, ..)| table);
+        let waits = match offsets.is_empty() {
+            true => held_origins.contains(origin),
+            false => tables().any(|table| held_tables.contains(&table)),
+        };
+        if waits {
+            held_tables.extend(tables());
+            held_origins.insert(origin);
+        }
+        waits
+    };
+    batches.map(waits).collect()
 }
 
 impl Inbox {
@@ -418,5 +437,21 @@ pub(super) struct Pending(oneshot::Receiver<Receipt>);
 impl Pending {
     pub(super) async fn receipt(self) -> Result<Receipt> {
         self.0.await.map_err(|_| recovering())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_batch_of_a_connector_overtakes_one_that_is_paused() {
+        let batch = |tables: &[u32]| Batch {
+            writes: Vec::new(),
+            offsets: tables.iter().map(|&table| (RelationId(table), "log".into(), 1.into())).collect(),
+        };
+        let batches = [&[][..], &[1], &[2], &[1, 2], &[1], &[3], &[]].map(batch);
+        let all = batches.iter().map(|it| (&Origin::Connectors, it)).chain([(&Origin::Statements, &batches[0])]);
+        assert_eq!(waiting_for(&[RelationId(2)], all), [false, false, true, true, true, false, true, false]);
     }
 }
