@@ -399,6 +399,28 @@ def test_large_transactions_in_a_row_leave_the_other_tables_of_their_slot_fresh(
     assert max(delays_s) < PROMISE_S
 
 
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes over a minute: set LONG_DRILLS")
+@known_issue("a table that shares its slot is not backpressured, so its views trail until its bulk changes end", strict=False)
+def test_a_view_is_whole_at_times_while_large_transactions_keep_coming_through_a_shared_slot(launch):
+    """Each takes the view about five seconds. Without the other table, the next would wait upstream until the view is back."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    with Upstream() as upstream:
+        for table in "t", "other":
+            upstream.sql(f"CREATE TABLE {table} (id serial PRIMARY KEY)")
+            cluster.sql(f"CREATE TABLE {table} {upstream.source(table)}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE md5(repeat(id::text, 4000)) < '1'")
+        upstream.sql("INSERT INTO t SELECT FROM generate_series(1, 5000)")
+        catch_up(cluster, upstream)
+        upstream.sql(insert := "INSERT INTO t SELECT FROM generate_series(1, 100000)")
+        until(lambda: cluster.value("SELECT throttled_by FROM seamline.views") == "a bulk change upstream", "it trails")
+        reading = in_background(cluster.sql, "SET statement_timeout = '60s'", "SELECT * FROM v")
+        while not reading.done():
+            upstream.sql(insert)
+            time.sleep(2)
+        with shows_bug("57014"):
+            reading.result()
+
+
 def test_a_truncation_upstream_leaves_unrelated_views_fresh(launch):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     with Upstream() as upstream:

@@ -13,7 +13,7 @@ import urllib.request
 import psycopg
 import pytest
 
-from harness import Cluster, in_background, patiently, refused, seamline, until
+from harness import Cluster, in_background, known_issue, patiently, refused, seamline, shows_bug, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.processes import is_running
@@ -427,6 +427,18 @@ def test_the_status_can_be_read_in_an_outage_of_the_store_that_begins_just_after
         cluster.sql("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t")
         bucket.drops = lambda *_: True
         assert len(cluster.sql("SELECT * FROM seamline.nodes", worker=1)) == 3
+
+
+@known_issue("on a new link to its leader, a worker needs the store to check the log until a commit is announced", strict=False)
+def test_the_status_can_be_read_in_an_outage_of_the_store_on_a_worker_that_was_paused():
+    with Bucket() as bucket, Cluster(workers=2, **bucket.flags()) as cluster:
+        cluster.sql("CREATE TABLE t (n int)", "SELECT * FROM seamline.nodes")
+        bucket.drops = lambda *_: True
+        with cluster.paused(cluster.workers[0]):
+            time.sleep(3)
+        time.sleep(2)
+        with shows_bug("57P03"):
+            cluster.sql("SELECT * FROM seamline.nodes")
 
 
 def test_a_deposed_leader_leaves_its_successors_record_of_the_log(stack, launch):
