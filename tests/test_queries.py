@@ -501,6 +501,7 @@ def test_json_agg_spaces_its_elements_as_postgres_does(oracle, rows):
 "SELECT * FROM t a LEFT JOIN t b CROSS JOIN (SELECT 2 AS j) c NATURAL LEFT JOIN (SELECT 3 AS j) d ON a.k = j JOIN t e ON true",
 "SELECT k NOT BETWEEN 2 AND 3 AND false NOT BETWEEN k = 1 AND true = true FROM t",
 "SELECT EXISTS (SELECT), EXISTS (SELECT WHERE k > 1) AS b FROM t",
+'SELECT EXISTS (SELECT WHERE "?column?" > 1) FROM (SELECT k + 1 FROM t) x',
 "SELECT (VALUES (k)) + 1 AS n, k IN (VALUES (1), (2)) AS b, k = ANY (VALUES (1), (2)) AS c FROM t",])
 def test_valid_sql_is_no_syntax_error(oracle, query):
     oracle.run("CREATE TABLE t (k int)", "INSERT INTO t VALUES (1)")

@@ -160,7 +160,10 @@ impl Adapter {
                 && matches!(self.last(), [LParen, word] if keyword(word) == SELECT) =>
             {
                 let [from, select] = ["FROM", "SELECT"].map(Token::make_keyword);
-                self.tokens.extend([from, LParen, select, Number("1".into(), false), RParen].map(here));
+                // Twice, so that the row has no column, whose name could hide one of an outer query.
+                let open = [from, LParen, select].map(here);
+                self.tokens.extend([open.clone(), open].concat());
+                self.tokens.extend([Number("1".into(), false), RParen, RParen].map(here));
             }
             // It would end a join before a `NATURAL JOIN` or a `CROSS JOIN`, though its condition is yet to come.
             (Word(word), _)
