@@ -1,5 +1,6 @@
 """A temporary table goes with its session, however that ends."""
 
+import contextlib
 import signal
 import time
 
@@ -23,6 +24,17 @@ def test_a_restore_leaves_no_temporary_table(launch, tmp_path):
     seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store")
     copy = launch(store=tmp_path / "store", workers=1)
     until(lambda: not patiently(copy.sql, "SELECT name FROM seamline.storage"), "its rows are gone")
+
+
+def test_a_worker_that_starts_drops_its_own_leftovers_and_no_others(launch):
+    cluster = launch(workers=2)
+    with cluster.connect(0) as kept, contextlib.closing(cluster.connect(1)) as lost:
+        kept.execute("CREATE TEMP TABLE kept AS SELECT 1 AS n")
+        lost.execute("CREATE TEMP TABLE lost AS SELECT 1 AS n")
+        cluster.stop(worker := cluster.workers[1], signal.SIGKILL)
+        cluster.revive(worker)
+        until(lambda: len(patiently(cluster.sql, "SELECT name FROM seamline.storage")) < 2, "one is dropped")
+        assert patiently(kept.execute, "SELECT * FROM kept").fetchall() == [(1,)]
 
 
 def test_a_paused_worker_keeps_its_temporary_tables_while_another_starts(launch):

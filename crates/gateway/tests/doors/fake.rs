@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::clock::Uptime;
 use seamline_core::cluster::{
-    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, StreamBatch,
-    Subject, ViewStatus,
+    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, SessionStatus, Snapshot, Status, Stored,
+    StreamBatch, Subject, ViewStatus,
 };
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::write::{HIDDEN_KEY, Put, Write};
@@ -50,6 +50,8 @@ pub struct State {
     pub panic_on_snapshot: bool,
     /// The view whose reads fail, and how.
     pub failing: Option<(RelationId, SqlState)>,
+    /// The sessions of the other workers that answer.
+    pub sessions: Vec<SessionStatus>,
     /// For each producer, how many streams it has opened and its last offset.
     producers: HashMap<String, (u32, u64)>,
 }
@@ -145,9 +147,14 @@ impl Cluster for Fake {
                 relations.push(view);
                 self.define(Definition::Drop(view));
             }
+            Command::DropSchema { name, .. } => self.define(Definition::SetSchema(name, false)),
             _ => {}
         }
         self.clone().commit().await.map(|_| Outcome { relations, notices: Vec::new() })
+    }
+
+    async fn sessions(&self) -> Result<Vec<SessionStatus>> {
+        Ok(self.state().sessions.clone())
     }
 
     async fn commit_after(&self, epoch: Epoch) {

@@ -3,6 +3,7 @@
 mod copy;
 mod fake;
 mod flight;
+mod leftovers;
 mod protocol;
 mod transactions;
 mod views;
