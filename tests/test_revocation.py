@@ -7,8 +7,9 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Upstream, outcome, refused, team, until
+from harness import Upstream, known_issue, outcome, patiently, refused, shows_bug, team, until
 from harness.dumps import dump, restore
+from harness.releases import previous_release
 from test_security import basic
 
 
@@ -339,3 +340,18 @@ def test_a_view_gives_no_changes_of_the_time_when_its_owner_lacked_the_right(clu
     cluster.sql(remedy.format(replace))
     with refused("72000", "without SINCE"):
         first_epoch(ana, f"ana.top SINCE {before}")
+
+
+@known_issue("formats before 29 don't record when a right was granted")
+def test_a_grant_of_the_previous_release_opens_no_earlier_changes(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    with previous_release():
+        cluster = team.set_up(launch(workers=1), team.TABLES)
+    before = first_epoch(cluster.connect(), "pay")
+    cluster.sql("DELETE FROM pay", "GRANT SELECT ON pay TO ana")
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    with shows_bug():
+        subscribe = f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay SINCE {before}"
+        assert outcome(team.log_in(cluster, "ana"), subscribe).sqlstate == "72000"

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, shows_bug, team
+from harness import team
 
 
 @pytest.fixture
@@ -44,10 +44,19 @@ def test_a_block_reads_on_when_a_schema_that_it_may_not_use_takes_the_name(schem
     assert block.execute("SELECT * FROM live.m").fetchall() == []
 
 
-@known_issue("a block goes by the schema that its table had, even once that is dropped")
 def test_a_revocation_holds_for_a_table_that_has_left_a_dropped_schema(schemas):
     cluster, block = schemas
     cluster.sql("GRANT USAGE ON SCHEMA next TO ana; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
     cluster.sql("DROP SCHEMA live", "REVOKE USAGE ON SCHEMA next FROM ana")
-    with shows_bug(), pytest.raises(psycopg.errors.InsufficientPrivilege):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        block.execute("SELECT * FROM live.m")
+
+
+@pytest.mark.parametrize("drop", ["FLUSH", "DROP SCHEMA live, next CASCADE"])
+def test_a_block_needs_the_schema_that_its_table_has_moved_to(schemas, drop):
+    cluster, block = schemas
+    cluster.sql("GRANT USAGE ON SCHEMA next TO ana; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
+    block.execute("SELECT * FROM live.m")
+    cluster.sql("REVOKE USAGE ON SCHEMA next FROM ana", drop)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
         block.execute("SELECT * FROM live.m")

@@ -245,6 +245,19 @@ impl Binding {
         })
     }
 
+    /// Fails if its client has lost `USAGE` of a schema that one of its relations is in by a `later` catalog than it was `bound` to.
+    pub fn check_usage(&self, bound: &Catalog, later: &Catalog) -> Result<()> {
+        for (actor, need) in &self.needs {
+            let Some(usage @ Need::Privileges(schema, _)) = &need.included_usage(later) else { continue };
+            let rights = actor.rights(later)?;
+            rights.require(usage).or_else(|error| match later.has_had_usage(bound, &rights.principal, schema) {
+                true => Err(error),
+                false => Ok(()),
+            })?;
+        }
+        Ok(())
+    }
+
     /// Fails if its client lacks the rights in `catalog`; or with `CONFLICT`, unless all its premises are true there.
     pub fn check(&self, catalog: &Catalog) -> Result<()> {
         self.check_rights(catalog)?;

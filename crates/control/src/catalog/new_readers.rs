@@ -21,8 +21,14 @@ pub(crate) fn note(catalog: &Catalog, definitions: &[Definition], epoch: Epoch) 
     definitions.iter().for_each(|definition| after.apply(definition));
     let is_admin = |name: &str| Rights::of(&after, Principal::Named(name.into())).is_admin();
     let (then, now) = (readers(catalog), readers(&after));
-    let gained = now.difference(&then).filter(|(name, _)| !is_admin(name));
-    gained.map(|&(name, id)| Definition::NoteReader(id, name.into(), epoch)).collect()
+    let note = |pair @ &(name, id): &(&str, _)| {
+        let first_in = |catalog: &Catalog| catalog.readable_from(id, &Principal::Named(name.into()));
+        // One that has been going by its role's note needs its own, once it reads in another way.
+        let first =
+            if then.contains(pair) { first_in(catalog).filter(|&it| Some(it) > first_in(&after))? } else { epoch };
+        (!is_admin(name)).then(|| Definition::NoteReader(id, name.into(), first))
+    };
+    now.iter().filter_map(note).collect()
 }
 
 /// Each user with each such relation that it can read, as itself or as any role that it may set.
@@ -38,4 +44,41 @@ fn readers(catalog: &Catalog) -> BTreeSet<(&str, RelationId)> {
         }
     }
     pairs
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::access::{Acl, Securable};
+    use seamline_core::catalog::{Kind, Relation};
+    use seamline_core::subscription::Retention;
+    use seamline_core::user::User;
+
+    use super::*;
+
+    #[test]
+    fn a_member_keeps_the_note_that_format_29_has_made_only_of_its_role() {
+        let (mut catalog, [ana, payroll]) =
+            (Catalog::default(), ["ana", "payroll"].map(|it| Principal::Named(it.into())));
+        let user = |name: &str, inherits, roles: &[Principal]| {
+            let member_of = roles.iter().map(|it| (it.clone(), false)).collect();
+            let user = User { id: name.len() as u64, role: None, verifier: None, has_login: true, inherits, member_of };
+            Definition::SetUser(name.into(), Some(user))
+        };
+        let (pay, roles, (span, renewed_at, until, outdated_through)) =
+            (catalog.next_id(), [payroll.clone()], Default::default());
+        let stored = [
+            Definition::Create(pay, Relation::new("pay".into(), Vec::new(), Kind::Table { key: Vec::new() })),
+            Definition::Retain(pay, Retention { span, renewed_at, until, outdated_through }),
+            user("payroll", true, &[]),
+            user("ana", false, &roles),
+            Definition::SetAcl(Securable::Relation(pay), Acl::new(payroll, Privileges::SELECT)),
+            Definition::NoteReader(pay, "payroll".into(), Epoch(7)),
+        ];
+        stored.iter().for_each(|it| catalog.apply(it));
+        assert_eq!(catalog.readable_from(pay, &ana), Some(Epoch(7)));
+
+        let inheritance = vec![user("ana", true, &roles)];
+        [note(&catalog, &inheritance, Epoch(9)), inheritance].concat().iter().for_each(|it| catalog.apply(it));
+        assert_eq!(catalog.readable_from(pay, &ana), Some(Epoch(7)));
+    }
 }

@@ -96,6 +96,16 @@ impl Catalog {
         catalog
     }
 
+    /// Whether `USAGE` of a schema is or was granted to a principal, or to a role that it has now or had in an `earlier` catalog.
+    pub(crate) fn has_had_usage(&self, earlier: &Self, principal: &Principal, schema: &Securable) -> bool {
+        let (acl, identity) = (self.acl(schema), self.access_history.identity(schema));
+        let roles = [earlier, self].into_iter().flat_map(|it| it.roles_of(principal, true));
+        roles.chain([Principal::Public]).any(|role| {
+            acl.grants.iter().any(|it| it.grantee == role && it.privileges.contains(Privileges::USAGE))
+                || self.access_history.lost_by(&role).any(|(it, _)| *it == identity)
+        })
+    }
+
     /// Whether it knows of all revocations since an `earlier` catalog. If not, only their owners may read what has been dropped since.
     pub fn has_revocations_since(&self, earlier: &Self) -> bool {
         self.access_history.reaches_back_to(&earlier.access_history)
@@ -104,7 +114,7 @@ impl Catalog {
     /// The list of one of its objects in a `later` catalog, whatever that calls it.
     ///
     /// One that has been dropped keeps the grants that were not revoked, on it or on what may have taken its place: its
-    /// `namesake`, any other that had its name, and for a schema any newer one.
+    /// `namesake`, any other that had its name, and for a schema any other, as its relations may have moved there.
     /// A relation also has the grants on that namesake, if their owner is the same.
     fn acl_in<'a>(&self, later: &'a Self, object: &Securable, namesake: Option<&Securable>) -> Cow<'a, Acl> {
         let (then, now) = (&self.access_history, &later.access_history);
@@ -114,9 +124,8 @@ impl Catalog {
         }
         let (mut acl, other) = (self.acl(object).into_owned(), namesake.map(|it| now.identity(it)));
         let may_stand_in = |it: &Identity, name: &str| {
-            let is_new_schema = it.is_of_schema() && then.bearer(it).is_none();
             let is_alike =
-                it.is_of_schema() == identity.is_of_schema() && (name == self.own_name(object) || is_new_schema);
+                it.is_of_schema() == identity.is_of_schema() && (it.is_of_schema() || name == self.own_name(object));
             is_alike || *it == identity || Some(it) == other.as_ref()
         };
         acl.grants.retain(|Grant { grantee, .. }| match now.reaches_back_to(then) {

@@ -386,8 +386,14 @@ impl Catalog {
 
     /// The epoch at which a user last gained the right to read a relation, if that had had subscribers by then.
     pub fn readable_from(&self, id: RelationId, user: &Principal) -> Option<Epoch> {
-        let Principal::Named(name) = user else { return None };
-        self.new_readers.get(&(id, name.clone())).copied()
+        let noted = |role: &Principal| {
+            let Principal::Named(name) = role else { return None };
+            self.new_readers.get(&(id, name.clone())).copied()
+        };
+        // Where a member doesn't inherit the right, format 29 has noted only its role.
+        let may_read = |role: &&Principal| crate::rights::Rights::of(self, (*role).clone()).may_select(id);
+        let roles = self.roles_of(user, false);
+        noted(user).max(roles.iter().filter(may_read).map(noted).min().flatten().filter(|_| !may_read(&user)))
     }
 
     /// The counter of a table's serial columns.

@@ -53,7 +53,7 @@ impl Session {
             Some(Permit { binding, catalog }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
             Some(Permit { binding, catalog }) => match binding.check_rights(&catalog.with_rights_of(&latest)) {
                 Err(_) if !latest.has_revocations_since(catalog) => binding.check_rights(&latest).and(Err(too_old())),
-                verdict => verdict,
+                verdict => verdict.and_then(|()| binding.check_usage(catalog, &latest)),
             },
         }
     }
