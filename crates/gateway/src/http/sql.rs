@@ -13,13 +13,13 @@ use futures::FutureExt;
 use seamline_core::cancel::checkpoint;
 use seamline_core::memory::metered;
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::Zone;
+use seamline_sql::{Parsed, Zone};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::{Admitted, Refusal, Site, refusal, text};
 use crate::guard::compute;
-use crate::session::{Block, Interrupt, Response, Rows, Session, Settings, counted};
+use crate::session::{Block, Interrupt, Notice, Place, Recounts, Response, Restart, Rows, Session, Settings, counted};
 
 const JSON: &str = "application/json";
 /// Of all results together, since they are held until the last has come.
@@ -58,6 +58,21 @@ struct Failure {
     position: Option<u32>,
 }
 
+/// How a transaction stood when it last held no changes, and the sizes of the answer by then.
+struct Attempt {
+    start: Restart,
+    results: usize,
+    notices: usize,
+    bytes: usize,
+}
+
+type Notices = mpsc::UnboundedReceiver<Notice>;
+
+/// For a statement that starts now.
+fn interrupt_of(session: &Session) -> Interrupt {
+    Interrupt::new(session.start_request(), session.settings().statement_timeout())
+}
+
 pub(super) async fn run(
     State(site): State<Arc<Site>>,
     Admitted(login): Admitted,
@@ -79,12 +94,12 @@ pub(super) async fn run(
     session.adopt_settings(&*site.gateway.gate.catalog().await.map_err(refusal)?);
     let outcome = tokio::select! {
         error = terminated => Err(error),
-        outcome = answer.fill(&mut session, question) => outcome,
+        outcome = answer.fill(&mut session, &mut notices, question) => outcome,
     };
-    answer.notices.extend(std::iter::from_fn(|| notices.try_recv().ok()).map(|notice| notice.content.message));
+    answer.take_notices(&mut notices);
     if let Err(error) = outcome {
-        let error = session.censored(error).await;
-        answer.notices.extend(session.fail(&error));
+        let mut error = session.censored(error).await;
+        answer.notices.extend(session.fail(&mut error));
         answer.error = Some(error.into());
     }
     // Its statements have run, so a client that can't have their rows must still learn which succeeded.
@@ -125,30 +140,78 @@ impl Answer {
         json.0
     }
 
-    async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
-        let start = |session: &Session| Interrupt::new(session.start_request(), session.settings().statement_timeout());
-        let statements = start(session).guard(compute(move || seamline_sql::parse(&sql))).await?;
-        for (place, statement) in statements.iter().enumerate() {
-            let (interrupt, is_last) = (start(session), place + 1 == statements.len());
-            let outcome = match session.execute(statement, Vec::new(), None, is_last, &interrupt).await? {
-                Response::Done(tag) => Outcome { tag, ..Outcome::default() },
-                Response::Rows(rows) if rows.is_live => {
-                    return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
+    fn take_notices(&mut self, notices: &mut Notices) {
+        self.notices.extend(std::iter::from_fn(|| notices.try_recv().ok()).map(|notice| notice.content.message));
+    }
+
+    /// Runs the statements, and then their commit. The client has been told nothing yet, so a transaction that has a conflict is
+    /// run again, and a bulk statement's count can be corrected.
+    async fn fill(
+        &mut self,
+        session: &mut Session,
+        notices: &mut Notices,
+        Question { sql, limit }: Question,
+    ) -> Result<()> {
+        let statements = interrupt_of(session).guard(compute(move || seamline_sql::parse(&sql))).await?;
+        let mut attempt = None::<Attempt>;
+        loop {
+            let place = self.results.len();
+            if attempt.as_ref().is_none_or(|it| it.results < place)
+                && let Some(start) = session.restart_point()
+            {
+                attempt = Some(Attempt { start, results: place, notices: self.notices.len(), bytes: self.bytes });
+            }
+            session.recounts.set_end(Some(Place { flushes: 0, offset: place }));
+            let step = match statements.get(place) {
+                Some(statement) => self.execute(session, statement, place + 1 == statements.len(), limit).await,
+                None if session.block() == Block::Outside => session.commit_request(&interrupt_of(session)).await,
+                None => {
+                    Err(SqlState::ACTIVE_TRANSACTION.error("the transaction has no COMMIT, and ends with this request"))
                 }
-                Response::Rows(mut rows) => {
-                    let (interrupt, limit) = (rows.interrupt(&interrupt), limit.unwrap_or(usize::MAX));
-                    let fetched =
-                        interrupt.guard(self.fetch(&mut rows, statement.tag(), limit, session.settings().zone())).await;
-                    fetched.map_err(|error| rows.failure(error))?
-                }
-                _ => return Err(SqlState::NOT_SUPPORTED.error("COPY needs a PostgreSQL client, such as psql")),
             };
-            self.results.push(outcome);
+            self.take_notices(notices);
+            for (place, rows) in session.recounts.take() {
+                self.results[place].tag = Recounts::corrected(&self.results[place].tag, rows);
+            }
+            match (step, statements.get(place)) {
+                (Ok(()), None) => return Ok(()),
+                (Ok(()), Some(statement)) => attempt = attempt.filter(|_| Restart::undoes(statement)),
+                (Err(error), _) => {
+                    let Some(attempt) = attempt.as_mut().filter(|it| it.results < place) else { return Err(error) };
+                    if !session.restart(&error, &mut attempt.start) {
+                        return Err(error);
+                    }
+                    self.results.truncate(attempt.results);
+                    self.notices.truncate(attempt.notices);
+                    self.bytes = attempt.bytes;
+                }
+            }
         }
-        match session.block() {
-            Block::Outside => session.commit_request(&start(session)).await,
-            _ => Err(SqlState::ACTIVE_TRANSACTION.error("the transaction has no COMMIT, and ends with this request")),
-        }
+    }
+
+    async fn execute(
+        &mut self,
+        session: &mut Session,
+        statement: &Parsed,
+        is_last: bool,
+        limit: Option<usize>,
+    ) -> Result<()> {
+        let interrupt = interrupt_of(session);
+        let outcome = match session.execute(statement, Vec::new(), None, is_last, &interrupt).await? {
+            Response::Done(tag) => Outcome { tag, ..Outcome::default() },
+            Response::Rows(rows) if rows.is_live => {
+                return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
+            }
+            Response::Rows(mut rows) => {
+                let (interrupt, limit) = (rows.interrupt(&interrupt), limit.unwrap_or(usize::MAX));
+                let fetched =
+                    interrupt.guard(self.fetch(&mut rows, statement.tag(), limit, session.settings().zone())).await;
+                fetched.map_err(|error| rows.failure(error))?
+            }
+            _ => return Err(SqlState::NOT_SUPPORTED.error("COPY needs a PostgreSQL client, such as psql")),
+        };
+        self.results.push(outcome);
+        Ok(())
     }
 
     async fn fetch(&mut self, rows: &mut Rows, tag: &str, limit: usize, zone: Zone) -> Result<Outcome> {

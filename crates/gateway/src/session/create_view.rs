@@ -77,6 +77,10 @@ impl Session {
             drop(snapshot);
             let result = match noun {
                 Noun::Table => self.until_copied(id, name).await,
+                // A notice would have the earlier answers sent, and then no conflict could have the transaction run again.
+                _ if self.transaction.as_ref().is_some_and(|it| !it.held.is_blank()) => {
+                    self.until_ready(id, &format!("{noun} \"{name}\"")).await.map(drop)
+                }
                 _ => self.await_backfill(id, &format!("{noun} \"{name}\"")).await,
             };
             // One that has been dropped may have left its name to another.
@@ -107,23 +111,23 @@ impl Session {
     /// The same, whatever the session has.
     pub(super) async fn await_ready(&self, view: RelationId, name: &str) -> Result<()> {
         self.notice(format!("{name} is defined; waiting for its backfill"));
-        tokio::select! {
-            result = self.until_ready(view, name) => result,
+        let rows_scanned = tokio::select! {
+            result = self.until_ready(view, name) => result?,
             never = self.report_progress(view) => match never {},
-        }
+        };
+        self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
+        Ok(())
     }
 
-    async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
+    /// The same without notices. Returns how many rows its backfill has scanned.
+    async fn until_ready(&self, view: RelationId, name: &str) -> Result<u64> {
         loop {
             let (snapshot, state) = self.committed_state(view).await?;
             let epoch = snapshot.epoch();
             let is_replacement = snapshot.catalog().get(view).is_some_and(|view| view.is_replacement());
             drop(snapshot);
             match state {
-                Some(ViewState::Ready { rows_scanned }) if !is_replacement => {
-                    self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
-                    return Ok(());
-                }
+                Some(ViewState::Ready { rows_scanned }) if !is_replacement => return Ok(rows_scanned),
                 Some(ViewState::Failed(error)) => {
                     return Err(SqlState::REFUSED.error(format!("{name} is refused: {}", error.message)));
                 }

@@ -48,7 +48,7 @@ impl Session {
             if let Statement::CreateView(Command::Replace(view)) = statement
                 && let Some((old, _)) = snapshot.catalog().find(&view.name)
             {
-                self.transaction().earlier_reads.forget(snapshot.catalog(), |id| id == old);
+                self.transaction().earlier_reads.reduce_to_tables(snapshot.catalog(), |id| id == old);
             }
         }
         let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());

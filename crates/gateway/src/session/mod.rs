@@ -287,7 +287,7 @@ impl Session {
                 Err(error) if self.spill_for(&error, interrupt).await? => {}
                 Err(error) if self.recopy_for(&error, interrupt).await? => {}
                 Err(error) if self.stage_view_for(&error, interrupt).await? => {}
-                Err(error) => self.commit_early(error, interrupt).await?,
+                Err(error) => self.commit_early(error, parsed.tag(), interrupt).await?,
                 Ok(Response::Rows(rows)) => {
                     return check_fields(described, &rows.fields).map(|()| Response::Rows(rows));
                 }
@@ -563,19 +563,17 @@ impl Session {
         written
     }
 
-    /// How often the transaction has been run again, if it was the rows' owners who refused it last.
-    pub fn restarts_if_refused(&self) -> Option<u32> {
-        self.transaction.as_ref().filter(|it| it.has_lost_vote).map(|it| it.restarts)
-    }
-
     /// How the transaction stands, unless it holds changes.
     pub fn restart_point(&mut self) -> Option<Restart> {
         let settings = self.settings.clone();
         self.transaction().restart_point(settings)
     }
 
-    /// Takes the transaction back to `start`, and says whether it could.
-    pub fn restart(&mut self, start: &Restart) -> bool {
+    /// Takes the transaction back to `start` if another attempt may mend its `error`, and says whether it has.
+    pub fn restart(&mut self, error: &Error, start: &mut Restart) -> bool {
+        if error.state != SqlState::CONFLICT {
+            return false;
+        }
         self.recent = None;
         self.transaction().restart(start).map(|settings| self.settings = settings).is_some()
     }
@@ -604,7 +602,12 @@ impl Session {
     }
 
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
-    pub fn fail(&mut self, error: &Error) -> Option<String> {
+    /// A conflict then gets another code, as clients answer the usual one by sending all statements again.
+    pub fn fail(&mut self, error: &mut Error) -> Option<String> {
+        let is_half_done = |it: &Transaction| it.block == Block::Outside && it.applied > 0;
+        if error.state == SqlState::CONFLICT && self.transaction.as_ref().is_some_and(is_half_done) {
+            error.state = SqlState::PARTLY_COMMITTED;
+        }
         COUNTERS.errors.get_or_create(&[("sqlstate", error.state.as_str().into())]).inc();
         self.cursors.fail();
         if self.block() == Block::Outside {

@@ -34,6 +34,12 @@ impl Recounts {
         self.corrections.lock().extend((rows != 0).then_some((answer.offset, rows)));
     }
 
+    /// A command's `tag` with so many more `rows`.
+    pub fn corrected(tag: &str, rows: i64) -> String {
+        let (verb, told) = tag.split_once(' ').expect("a tag with a count");
+        format!("{verb} {}", told.parse::<i64>().expect("a count") + rows)
+    }
+
     /// The offset of each answer that is to be corrected, from the last, with the rows to add.
     pub fn take(&self) -> Vec<(usize, i64)> {
         let mut corrections = std::mem::take(&mut *self.corrections.lock());

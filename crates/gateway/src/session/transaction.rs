@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::cluster::Snapshot;
 use seamline_core::{Epoch, Error, Result, SqlState};
-use seamline_sql::TransactionMode;
+use seamline_sql::{Control, Parsed, TransactionMode};
 use tokio::time::Instant;
 
 use super::Block;
@@ -26,6 +26,12 @@ const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
 /// The least and the most time for which rows are reserved. Others may wait that long for a transaction that never comes back.
 const MIN_RESERVATION: Duration = Duration::from_secs(1);
 const MAX_RESERVATION: Duration = Duration::from_secs(60);
+
+/// For how long after its first conflict a transaction is tried again.
+const RETRY_TIME: Duration = Duration::from_secs(10);
+/// Up to so many restarts, one whose rows others have changed goes on after that time. Its rows are reserved from its second conflict,
+/// and it then waits its turn, however long that takes.
+const RESTARTS: u32 = 16;
 
 pub struct Transaction {
     pub block: Block,
@@ -71,11 +77,20 @@ pub struct Savepoint {
 /// How a transaction stood when it held no changes.
 pub struct Restart {
     pub block: Block,
+    first_conflict: Option<Instant>,
     is_pinned: bool,
     exports: usize,
     applied: usize,
     read_only: bool,
     settings: Arc<Settings>,
+}
+
+impl Restart {
+    /// Whether a restart undoes a statement. It doesn't undo what was done to cursors, savepoints or prepared statements.
+    pub fn undoes(statement: &Parsed) -> bool {
+        statement.tag() != "DECLARE CURSOR"
+            && matches!(statement.control(), None | Some(Control::Set { .. } | Control::Show(_) | Control::Begin(_)))
+    }
 }
 
 impl Transaction {
@@ -195,6 +210,7 @@ impl Transaction {
     pub fn restart_point(&self, settings: Arc<Settings>) -> Option<Restart> {
         self.held.is_blank().then_some(Restart {
             block: self.block,
+            first_conflict: None,
             is_pinned: self.pin.is_some(),
             exports: self.exports,
             applied: self.applied,
@@ -203,9 +219,12 @@ impl Transaction {
         })
     }
 
-    /// Goes back to `start`, and returns the settings as they were then; unless it has committed or exported something since.
-    pub fn restart(&mut self, start: &Restart) -> Option<Arc<Settings>> {
-        (self.applied == start.applied && self.exports == start.exports).then(|| {
+    /// Goes back to `start` after a conflict, and returns the settings as they were then; unless it has committed or exported
+    /// something since, or has tried for long enough.
+    pub fn restart(&mut self, start: &mut Restart) -> Option<Arc<Settings>> {
+        let goes_on = start.first_conflict.get_or_insert_with(Instant::now).elapsed() < RETRY_TIME
+            || self.has_lost_vote && self.restarts < RESTARTS;
+        (goes_on && self.applied == start.applied && self.exports == start.exports).then(|| {
             (self.block, self.read_only, self.held) = (start.block, start.read_only, Held::default());
             self.pin.take_if(|_| !start.is_pinned);
             (self.restarts, self.attempt_began, self.has_lost_vote) = (self.restarts + 1, Instant::now(), false);

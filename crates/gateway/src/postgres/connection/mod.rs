@@ -140,9 +140,9 @@ impl<'a> Connection<'a> {
         self.session.await_client();
         self.send_notices();
         if let Err(Failure::Statement(error, place)) = handled {
-            let error = Box::pin(self.session.censored(error)).await;
+            let mut error = Box::pin(self.session.censored(error)).await;
             let routine = self.session.routine_of(&error);
-            let (state, detail) = (error.state, self.session.fail(&error));
+            let (detail, state) = (self.session.fail(&mut error), error.state);
             self.wire.send_error(error, detail, place, routine);
             self.skipping = true;
             self.session.registration.await_release(state, tasks_before).await;

@@ -6,24 +6,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Buf;
 use pgwire::messages::response::{CommandComplete, MESSAGE_TYPE_BYTE_COMMAND_COMPLETE};
 use seamline_core::SqlState;
-use seamline_sql::{Control, Field, Parsed};
-use tokio::time::Instant;
+use seamline_sql::{Field, Parsed};
 
 use super::Connection;
 use crate::postgres::wire::{Failure, Wire};
 use crate::session::{Batch, Block, Parameter, Recounts, Restart};
 use crate::value::Format;
 
-/// For how long after its first conflict a transaction is tried again.
-const RETRY_TIME: Duration = Duration::from_secs(10);
-/// Up to so many restarts, one whose rows others have changed goes on after that time. Its rows are reserved from its second conflict,
-/// and it then waits its turn, however long that takes.
-const RESTARTS: u32 = 16;
 /// The most bytes of statements and parameters that are kept for another attempt.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 /// A syntax tree takes 160 times its text.
@@ -66,15 +59,13 @@ pub struct Attempt {
     /// Each with the place of its answer in the output.
     calls: Vec<(Call, Range<usize>)>,
     bytes: usize,
-    first_conflict: Option<Instant>,
 }
 
 impl Connection<'_> {
     /// Must be called before a statement starts.
     pub(super) fn begin_call(&mut self) {
         if let Some(start) = self.session.restart_point() {
-            self.attempt =
-                Some(Attempt { start, flushes: self.wire.flushes, calls: Vec::new(), bytes: 0, first_conflict: None });
+            self.attempt = Some(Attempt { start, flushes: self.wire.flushes, calls: Vec::new(), bytes: 0 });
         }
     }
 
@@ -85,12 +76,7 @@ impl Connection<'_> {
         let batched = call.together.iter().flat_map(|it| &it.batch.parts).flat_map(|(_, parameters)| parameters);
         attempt.bytes += text_bytes * SYNTAX_BYTES_PER_BYTE_OF_SQL
             + call.parameters.iter().chain(batched).map(|(_, value)| value.get_array_memory_size()).sum::<usize>();
-        // A restart doesn't undo what was done to cursors, savepoints or prepared statements.
-        let is_repeatable = call.statement.tag() != "DECLARE CURSOR"
-            && matches!(
-                call.statement.control(),
-                None | Some(Control::Set { .. } | Control::Show(_) | Control::Begin(_))
-            );
+        let is_repeatable = Restart::undoes(&call.statement);
         attempt.calls.push((call, answer..self.wire.output.len()));
         if !is_repeatable || attempt.bytes > MAX_KEPT_BYTES || attempt.flushes != self.wire.flushes {
             self.attempt = None;
@@ -116,11 +102,8 @@ impl Connection<'_> {
         if let [(call, _)] = &mut attempt.calls[..] {
             call.is_last |= attempt.start.block == Block::Outside && self.session.restart_point().is_some();
         }
-        while matches!(&failure, Failure::Statement(error, _) if error.state == SqlState::CONFLICT)
-            && (attempt.first_conflict.get_or_insert_with(Instant::now).elapsed() < RETRY_TIME
-                || self.session.restarts_if_refused().is_some_and(|restarts| restarts < RESTARTS))
-            && attempt.flushes == self.wire.flushes
-            && self.session.restart(&attempt.start)
+        while attempt.flushes == self.wire.flushes
+            && matches!(&failure, Failure::Statement(error, _) if self.session.restart(error, &mut attempt.start))
         {
             let old = self.wire.output.split();
             match self.repeat(&attempt.calls, &old).await {
@@ -172,8 +155,7 @@ pub(super) async fn correct_counts(wire: &mut Wire, recounts: &Recounts) -> Resu
         }
         let end = end_of(start);
         let old = String::from_utf8_lossy(&wire.output[start + 1 + size_of::<u32>()..end - 1]);
-        let (verb, told) = old.split_once(' ').expect("a tag with a count");
-        let tag = format!("{verb} {}", told.parse::<i64>().expect("a count") + rows);
+        let tag = Recounts::corrected(&old, rows);
         let later = wire.output.split_off(end);
         wire.output.truncate(start);
         wire.send(CommandComplete::new(tag));

@@ -22,11 +22,13 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use super::bulk::too_large;
 use super::draft::Draft;
+use super::earlier_reads::Scope;
 use super::spill::Spill;
 use super::write_set::{Finished, WriteSet};
 use super::{Change, EarlierReads, Held, refusal};
 use crate::guard::{compute, out_of_line};
 use crate::session::load::Staging;
+use crate::session::recovery::persist;
 use crate::session::{Block, Interrupt, Session};
 
 /// Where the rows of a table go, in a transaction that has commands.
@@ -103,7 +105,13 @@ impl Session {
     }
 
     /// Commits what precedes a statement of a string, if its `error` asks for that. Otherwise returns the error.
-    pub(in crate::session) async fn commit_early(&mut self, error: Error, interrupt: &Interrupt) -> Result<()> {
+    pub(in crate::session) async fn commit_early(
+        &mut self,
+        error: Error,
+        tag: &str,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let ends_checks = tag == "FLUSH" || self.is_last && ["SELECT", "CREATE MATERIALIZED VIEW"].contains(&tag);
         let Some(transaction) = self.transaction.as_mut().filter(|it| it.held.must_commit_for(&error)) else {
             return Err(error);
         };
@@ -114,13 +122,27 @@ impl Session {
         }
         let block = std::mem::replace(&mut transaction.block, Block::Outside);
         transaction.pin = None;
-        let released = self.release(true, interrupt).await;
+        let released = match ends_checks {
+            true => self.release(false, interrupt).await,
+            false => Box::pin(self.release_and_keep_reads(interrupt)).await,
+        };
         self.transaction().block = block;
         released
     }
 
+    async fn release_and_keep_reads(&mut self, interrupt: &Interrupt) -> Result<()> {
+        let forecast = self.forecast(interrupt).await?;
+        self.release(true, interrupt).await?;
+        if let Some(forecast) = forecast {
+            let (earlier, cluster) = (self.transaction().earlier_reads.clone(), self.cluster.clone());
+            let renewing = async move { Ok(forecast.renew(earlier, persist(|| cluster.snapshot()).await?).await) };
+            self.transaction().earlier_reads = interrupt.guard(self.evaluate(renewing)).await?;
+        }
+        Ok(())
+    }
+
     /// Makes the changes that the transaction has held. It then holds none, whether or not that succeeds.
-    /// If this `is_early`, its string goes on.
+    /// If this `is_early`, its string goes on, and keeps its reads.
     pub(in crate::session) async fn release(&mut self, is_early: bool, interrupt: &Interrupt) -> Result<()> {
         let mut held = take(&mut self.transaction().held);
         if held.is_empty() {
@@ -133,7 +155,8 @@ impl Session {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
-        let (checks, earlier_reads) = interrupt.guard(self.checks_of_reads(&mut held, &committed, is_early)).await?;
+        let (checks, checked, earlier_reads) =
+            interrupt.guard(self.checks_of_reads(&mut held, &committed, is_early)).await?;
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
             _ if held.commands == 0 => self.release_writes(&mut held, checks, committed, interrupt).await,
@@ -146,9 +169,9 @@ impl Session {
                 let message = format!("{}; but some of the statements before it have been committed", error.message);
                 return Err(SqlState::OUTCOME_UNKNOWN.error(message));
             }
-            Err(error) if error.state == SqlState::CONFLICT && !self.transaction().earlier_reads.is_empty() => {
-                let (reads, cluster) = (self.transaction().earlier_reads.clone(), self.cluster.clone());
-                let explaining = async move { Err(reads.explain(error, cluster.snapshot().await?).await) };
+            Err(error) if error.state == SqlState::CONFLICT && !checked.is_empty() => {
+                let cluster = self.cluster.clone();
+                let explaining = async move { Err(checked.explain(error, cluster.snapshot().await?).await) };
                 return interrupt.guard(self.evaluate(explaining)).await;
             }
             Err(error) => return Err(error),
@@ -166,42 +189,42 @@ impl Session {
     /// Has a string that holds no changes go on with a blank slate, but for the checks of what it has read.
     pub(in crate::session) async fn set_reads_aside(&mut self, committed: &Arc<Catalog>) -> Result<()> {
         let mut held = take(&mut self.transaction().held);
-        self.transaction().earlier_reads = self.checks_of_reads(&mut held, committed, true).await?.1;
+        self.transaction().earlier_reads = self.checks_of_reads(&mut held, committed, true).await?.2;
         Ok(())
     }
 
     /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
-    /// others could have seen, might as well have run then. If its commit `is_early`, also what the later ones must check.
+    /// others could have seen, might as well have run then. Also the earlier reads that it checks; and if its commit `is_early`,
+    /// what the later ones must.
     async fn checks_of_reads(
         &mut self,
         held: &mut Held,
         committed: &Arc<Catalog>,
         is_early: bool,
-    ) -> Result<(Transaction, EarlierReads)> {
+    ) -> Result<(Transaction, EarlierReads, EarlierReads)> {
         let mut earlier = self.transaction().earlier_reads.clone();
         if held.reads.is_none() && earlier.is_empty() {
             return Ok(Default::default());
         }
         let (reads, catalog) = (held.reads.take().unwrap_or_default(), held.catalog(committed).await?);
-        let is_touched = |id| {
-            let is_same = |it| catalog.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it);
-            committed.get(id).is_some_and(|it| !it.is_staging && (!is_same(it) || held.has_changed(id)))
-        };
+        let is_touched = |id| held.touches(committed, &catalog, id);
         let needs_checks = !reads.is_of_one_epoch() || committed.iter().any(|(id, _)| is_touched(id));
         if !needs_checks && !is_early {
             return Ok(Default::default());
         }
         let (mut reads, mut binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
-        let own = reads.len();
-        earlier.add_to(&mut reads, &mut binding);
-        earlier.extend(&reads[..if is_early { own } else { 0 }], committed);
-        earlier.forget(committed, is_touched);
-        if !needs_checks {
-            return Ok((Transaction::default(), earlier));
+        let due = earlier.due(is_touched);
+        match is_early {
+            true => reads.iter().for_each(|seen| earlier.add(seen.clone(), Scope::AnyCommit, committed)),
+            false => earlier = EarlierReads::default(),
         }
+        if !needs_checks {
+            return Ok((Transaction::default(), EarlierReads::default(), earlier));
+        }
+        due.add_to(&mut reads, &mut binding);
         let has_view = reads.iter().any(|it| committed.get(it.read.relation).is_some_and(|it| it.view().is_some()));
         let command = has_view.then(|| Box::new(self.with_rights(Command::Together(Vec::new()))));
-        Ok((Transaction { binding, reads, command, ..Transaction::default() }, earlier))
+        Ok((Transaction { binding, reads, command, ..Transaction::default() }, due, earlier))
     }
 
     async fn release_writes(

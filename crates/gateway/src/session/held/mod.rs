@@ -11,6 +11,7 @@ mod commit;
 mod dml;
 mod draft;
 mod earlier_reads;
+mod forecast;
 mod overlay;
 mod read_set;
 mod spill;
@@ -211,6 +212,9 @@ impl Held {
             self.statements_before_read = self.statements;
             if let Some(writes) = self.write_sets.get_mut(&(id, self.origin(id).since)) {
                 writes.statements_before_query = self.statements;
+            }
+            if self.origin(id).stored != Some(id) {
+                self.reads.iter().for_each(|reads| reads.note_own(id));
             }
             if self.has_changed(id) {
                 tables.insert(id, Table { reads: self.reads.clone(), ..self.table(&catalog, id).await? });

@@ -2,7 +2,7 @@
 //!
 //! Only the reads are noted, not their rows. A transaction that turns out to need the check repeats them for their digests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
@@ -28,6 +28,8 @@ struct Reads {
     bytes: usize,
     /// The relations that count as read whole, for lack of room, each with the first such epoch.
     whole: BTreeMap<RelationId, Epoch>,
+    /// The tables that it has read since it created or truncated them. Nobody else can write to those before its commit.
+    own: BTreeSet<RelationId>,
     /// The commits that have been read.
     commits: BTreeMap<Epoch, Pin>,
     binding: Binding,
@@ -72,6 +74,20 @@ impl ReadSet {
     pub(super) fn undo(&self) -> impl FnOnce() + use<> {
         let (this, count) = (self.clone(), self.0.lock().exact.len());
         move || this.0.lock().exact.truncate(count)
+    }
+
+    pub(super) fn note_own(&self, table: RelationId) {
+        self.0.lock().own.insert(table);
+    }
+
+    pub(super) fn own_tables(&self) -> BTreeSet<RelationId> {
+        self.0.lock().own.clone()
+    }
+
+    /// The committed relations that have been read.
+    pub(super) fn relations(&self) -> Vec<RelationId> {
+        let reads = self.0.lock();
+        reads.exact.iter().map(|(_, read)| read.relation).chain(reads.whole.keys().copied()).collect()
     }
 
     pub(super) fn is_of_one_epoch(&self) -> bool {
