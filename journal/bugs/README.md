@@ -52,6 +52,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block missed a revocation on its table's new schema](block-missed-its-tables-new-schema.md)
 - [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
@@ -179,6 +180,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
+- [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
 - [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
@@ -220,8 +222,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A stream that the network delayed fenced its successor](delayed-stream.md)
+- [A string sent to `/api/sql` was never run again](http-string-not-run-again.md)
 - [A string that failed had refreshed a followed table](failed-string-refreshed-a-followed-table.md)
 - [A string that failed had removed rows](failed-string-left-changes.md)
+- [A string that had waited for a namesake view was not run again](notices-kept-a-string-from-running-again.md)
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
@@ -293,6 +297,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
+- [An empty select list hid an outer column named `?column?`](empty-select-hid-a-column.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An export misreported its outcome](export-outcomes.md)
@@ -304,6 +309,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
 - [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
 - [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
+- [An upgrade opened a role's earlier changes to its members](upgrade-opened-a-roles-history.md)
 - [Another `start_at` doubled the rows of an attached table without a key](kafka-start-doubled-rows.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
 - [Another program's logical message was held in memory](logical-message-in-memory.md)
