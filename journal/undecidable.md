@@ -14,6 +14,7 @@ In each case, two worlds give a node the same inputs, and need opposite actions.
 | Two nodes' clocks differ from the start | The leader's is right. | The worker's is. | A third node. |
 | A machine's clone | The machine was restored from a snapshot, and must take up its sources. | The original is only down for now. Files, inodes and addresses are the same. | Copy clusters by backup and restore, and install machines from bundles. |
 | A replica of a bucket of `586a21a3`, with copies of the log at its address or of the nodes' folders | The cluster was always at this endpoint, and its upgrade must keep its sinks. | It was at another. That release stored none, so no byte differs. | Rehearse on a restored backup. |
+| An idle stream's newest row, after a reboot | It is from UTC, and the machine was off for five hours. | It is a new row from New York, and the clock was five hours slow. | `timestamptz`, or `retention_timezone`. |
 | A stream's local times, beside later ones | A row five hours behind the newest is from UTC, and has expired. | It is a new row from New York. | `timestamptz`, or `retention_timezone`. |
 | Local times east of UTC | A time eight hours ahead of UTC is an hour old in Tokyo, and has expired. | A writer in UTC has dated it ahead, and it must stay. | `timestamptz`. |
 

@@ -10,7 +10,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import known_issue, patiently, refused, shows_bug, until
-from harness.debezium import INT, OMITTED, TEXT, Debezium
+from harness.debezium import INT, NOON, NOON_MS, OMITTED, TEXT, Debezium
 from harness.kafka import Tansu, await_offsets, await_state, first_release, mend_markers
 from harness.relay import Relay
 
@@ -272,6 +272,41 @@ def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topi
         assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
 
 
+@pytest.mark.parametrize("stored", [None, ["10.0.0.1"]])
+@pytest.mark.parametrize("declared", [{}, {"text_arrays": "tags"}], ids=["undeclared", "declared"])
+def test_a_null_array_behind_a_gap_that_an_attached_table_has_missed_needs_its_type(topic, cluster, stored, declared):
+    """An `inet[]` that has become large in the gap has the same messages, whatever the row had."""
+    events = Debezium(n=INT, tags={"type": "array", "items": TEXT})
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, n=1, tags=stored))
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
+    cluster.sql(f"ALTER TABLE t SET {topic.source('t', format='debezium-json', **declared).removeprefix('WITH ')}")
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    topic.send_each(*(events.at(n).update(id=1, n=n, tags=None) for n in (2, 3)))
+    topic.remove(1)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    if not declared:
+        with refused("22000", "behind a gap"):
+            cluster.sql("SELECT * FROM t")
+        cluster.sql("ALTER TABLE t SET (text_arrays = 'tags')")
+    assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+
+
+def test_a_null_array_behind_a_gap_from_before_the_table_is_null_when_its_reject_is_decoded_again(topic, cluster):
+    events = Debezium(schemas=False)
+    topic.create()
+    topic.send_each(events.at(1).insert(id=1, at=NOON_MS, a=None), events.at(2).update(id=1, at=NOON_MS, a=None))
+    topic.remove(0)
+    source = topic.source("t", format="debezium-json")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp, a text[]) {source}")
+    with refused("22000", "time_unit"):
+        cluster.sql("SELECT * FROM t")
+    cluster.sql("ALTER TABLE t SET (time_unit = 'ms')")
+    assert cluster.sql("SELECT * FROM t") == [(1, NOON, None)]
+
+
 @pytest.mark.parametrize("id, type", [(1, "text[]"), (1, "jsonb"), (2, "text[]")])
 def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic, cluster, id, type):
     events = Debezium(a={"type": "array", "items": TEXT})
@@ -335,3 +370,24 @@ def test_another_producer_of_events_may_leave_out_an_array_that_is_null(topic, c
     topic.send_each(({"id": 1}, {"op": "c", "after": {"id": 1}, "source": source}))
     await_offsets(cluster, {"t/0": 0})
     assert cluster.sql("SELECT * FROM t") == [(1, None)]
+
+
+def test_an_array_that_debezium_leaves_out_is_rejected_whatever_restarts_the_reader(topic, cluster):
+    def insert(id):
+        topic.send_each(Debezium().at(id, int(1000 * time.time()) + 1 - NOON_MS).insert(id=id))
+
+    topic.create()
+    topic.send_each(Debezium().at(1, -NOON_MS + 1).insert(id=1))
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, ds int[]) {topic.source('t', format='debezium-json')}")
+    insert(2)
+    await_offsets(cluster, {"t/0": 1})
+    for change in "ADD z int", "SET (time_unit = 'ms')":
+        with refused("22000", "leaves out"):
+            cluster.sql(f"ALTER TABLE t {change}", "SELECT * FROM t")
+    cluster.kill()
+    insert(3)
+    cluster.start()
+    await_offsets(cluster, {"t/0": 2})
+    assert cluster.value("SELECT count(*) FROM t_rejected") == 2
+    cluster.sql("ALTER TABLE t SET (ignored_columns = 'ds')")
+    assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]

@@ -137,3 +137,14 @@ def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema(stack,
     one_broker = mock.settings["bootstrap.servers"].split(",")[0]
     with refused("22023", 'a sink named "s"'):
         cluster.sql(sink(mock, "t", name="staging.s", brokers=one_broker))
+
+
+def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema_of_another_cluster(stack, mock, launch):
+    live, other = launch(workers=1), launch(workers=1)
+    mock.create("out", 1)
+    for cluster, schema in (live, "prod"), (other, "staging"):
+        cluster.sql(f"CREATE SCHEMA {schema}", "CREATE TABLE t (id int PRIMARY KEY)")
+    live.sql("INSERT INTO t VALUES (1)", sink(mock, "t", name="prod.s"))
+    stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
+    with refused("22023", 'a sink named "prod.s"'):
+        other.sql(sink(mock, "t", name="staging.s"))

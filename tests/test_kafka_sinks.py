@@ -295,3 +295,11 @@ def test_jsons_null_is_not_read_back_as_sqls(stack, mock, launch, format):
     for null in "'null'", "NULL":
         cluster.sql(f"""UPDATE t SET a = ARRAY[{null}, NULL, '"null"', '[null]']::jsonb[], j = {null}, b = {null}""")
         until(lambda: cluster.sql(query + "back") == cluster.sql(query + "t"), f"{null} has come back")
+
+
+def test_another_producers_null_is_sqls_however_it_is_aligned(mock, launch):
+    cluster, spaces = launch(workers=1), [b"\t", b"\t\t", b" \t", b"\t  ", b"\n"]
+    mock.create("t", 1)
+    mock.send("t", [b'{"j": null%s, "a": [null%s]}' % (space, space) for space in spaces])
+    cluster.sql(f"CREATE TABLE t (j jsonb, a jsonb[]) {mock.source('t')}")
+    assert cluster.sql("SELECT j IS NULL AS j, a[1] IS NULL AS a FROM t") == [(True, True)] * len(spaces)

@@ -1,6 +1,7 @@
 """A session that starts as JDBC's do, in the time zone of its machine, against one of PostgreSQL's in that zone."""
 
 import os
+import time
 from datetime import timedelta
 
 import psycopg
@@ -10,6 +11,7 @@ import pytest
 from harness import Stream, known_issue, outcome, patiently, refused, shows_bug, until
 from harness.clocks import wrong_clock
 from harness.oracle import assert_same
+from test_kafka_compaction import other_clock
 
 #: Around both changes of the clocks in New York and on Lord Howe Island, before there were zones, and after their rules end.
 TIMES = """2024-03-09 02:30, 2024-03-10 02:30, 2024-03-10 07:00, 2024-04-06 14:45, 2024-10-05 02:15, 2024-11-02 01:30, 2024-11-03 01:30,
@@ -272,10 +274,26 @@ def test_the_rows_of_a_stream_that_falls_idle_expire_on_time(launch, tmp_path, h
     assert after_a_pass(cluster, "u") == {1, 2}
     assert cluster.value("SELECT count(*) FROM seamline.source_offsets") == 1
     cluster.kill()
-    cluster.environment |= wrong_clock(tmp_path, 2 * 3600)
+    cluster.environment |= wrong_clock(tmp_path, 2 * 3600, with_uptime=True)
     cluster.start()
     assert patiently(after_a_pass, cluster, "u") >= {1}
     until(lambda: cluster.sql("SELECT id FROM u") == [(1,)], "the older row is gone")
+
+
+def test_a_retention_keeps_a_streams_new_row_once_slow_clocks_are_set_right(launch, tmp_path):
+    """The clocks show New York's time for UTC at first, as the stream's row does."""
+    cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    stream.send(1, [(1, cluster.value("SELECT localtimestamp"))])
+    stream.acknowledgement()
+    assert after_a_pass(cluster, "u") == {1}
+    cluster.kill()
+    cluster.environment |= wrong_clock(tmp_path, 5 * 3600)
+    cluster.start()
+    is_right = f"SELECT extract(epoch FROM now()) > {time.time() + 4 * 3600}"
+    until(lambda: patiently(cluster.value, is_right), "the clocks are right")
+    assert [patiently(after_a_pass, cluster, "u") for _ in range(3)] == [{1}] * 3
 
 
 def test_a_retention_that_names_utc_infers_no_other_zone(cluster):
@@ -329,3 +347,19 @@ def test_a_retention_deletes_the_rows_of_a_stream_that_brings_only_old_ones(clus
     left = after_a_pass(cluster, "u")
     with shows_bug():
         assert not left
+
+
+@known_issue("hours for which a machine was off look like the correction of a slow clock")
+def test_the_rows_of_an_idle_stream_expire_while_their_machine_is_off(launch, tmp_path):
+    cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp) WITH {RETENTION}")
+    stream = Stream(cluster, "u", pa.schema({"id": pa.int32(), "at": pa.timestamp("us")}))
+    stream.send(1, [(1, cluster.value("SELECT localtimestamp"))])
+    stream.acknowledgement()
+    assert after_a_pass(cluster, "u") == {1}
+    cluster.kill()
+    cluster.environment |= other_clock(tmp_path / "clock.so", 2 * 3600, has_moved=True)
+    cluster.start()
+    left = [patiently(after_a_pass, cluster, "u") for _ in range(3)]
+    with shows_bug():
+        assert not left[-1]

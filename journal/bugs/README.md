@@ -18,6 +18,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
 - [A Kafka sink that was created again deleted live rows for its readers](kafka-sink-deleted-live-rows.md)
+- [A Kafka sink took the topic of a live namesake in another schema](kafka-sink-took-a-namesakes-topic.md)
 - [A Kafka sink whose worker was cut off sent a tombstone for a live key](cut-off-kafka-sink-sent-a-tombstone.md)
 - [A Kafka sink's tombstone deleted a live row whose key was spelt otherwise](kafka-sink-keys-spelt-otherwise.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
@@ -166,6 +167,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A restored topic went unnoticed once compaction had removed the last message read](restored-topic-behind-compaction.md)
+- [A retention deleted a live row once slow clocks were set right](slow-clock-left-a-zone-behind.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
@@ -303,9 +305,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
 - [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
+- [An unrelated `ALTER TABLE` changed the verdict on Debezium's arrays](alter-changed-a-rejects-verdict.md)
 - [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
 - [Another `start_at` doubled the rows of an attached table without a key](kafka-start-doubled-rows.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
+- [Another producer's `null` before a tab became JSON's null](tab-made-a-null-jsons.md)
 - [Another program's logical message was held in memory](logical-message-in-memory.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Anyone who could create a view could read any table in `public`](view-read-what-its-owner-could-not.md)

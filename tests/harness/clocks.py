@@ -12,11 +12,25 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 """
+SHIFTED_UPTIME = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+int open64(const char *path, int flags, int mode) {
+    if (strcmp(path, "/proc/uptime")) return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    struct timespec up;
+    clock_gettime(CLOCK_BOOTTIME, &up);
+    int file = syscall(SYS_memfd_create, "uptime", 0);
+    dprintf(file, "%ld.%02ld 0", up.tv_sec + SECONDS, up.tv_nsec / 10000000);
+    lseek(file, 0, SEEK_SET);
+    return file;
+}
+"""
 
 
-def wrong_clock(tmp_path, seconds):
-    """The variables that shift a process's wall clock by so many seconds."""
-    library = tmp_path / f"clock{seconds}.so"
+def wrong_clock(tmp_path, seconds, with_uptime=False):
+    """The variables that shift a process's wall clock by so many seconds. `with_uptime`, they seem to have passed."""
+    library = tmp_path / f"clock{seconds}{'up' * with_uptime}.so"
     argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={seconds}", "-o", library, "-xc", "-"]
-    subprocess.run(argv, input=SHIFTED_CLOCK, text=True, check=True)
+    subprocess.run(argv, input=SHIFTED_CLOCK + SHIFTED_UPTIME * with_uptime, text=True, check=True)
     return {"LD_PRELOAD": str(library)}

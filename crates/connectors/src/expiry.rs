@@ -5,8 +5,9 @@
 //! so a pass ends at the commit that changes that. Views see its deletions as they see any others.
 //!
 //! A stream doesn't say which zone its local times are in. But its clocks had reached the newest time in the table when
-//! that came. So that bounds how far west it can be, and the retention goes by that zone too. The bound is stored among the table's
-//! offsets, as a stream that falls idle doesn't move west.
+//! that came. So that bounds how far west it can be, and the retention goes by that zone too. A stream that falls idle doesn't move west,
+//! so the time for which that row has been the newest is taken off its age. Only time that was measured counts: the wall clocks may have been
+//! slow when the row came.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,9 +22,11 @@ use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::write::{Action, Dml, Write};
 use seamline_core::{RelationId, Result, SqlState};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::job::{Job, all_offsets};
+use crate::moment::Moment;
 
 /// The most rows that one epoch deletes. Fewer are tried if they are too wide for a statement.
 const MAX_ROWS_AT_ONCE: usize = 1 << 16;
@@ -38,6 +41,15 @@ const WESTERN_HALF_HOURS: std::ops::RangeInclusive<u64> = 2..=24;
 const MAX_SECONDS_EAST: i64 = 14 * 3600;
 /// How far a producer's clock may be ahead of the confirmed time.
 const SKEW_SECONDS: i64 = 300;
+/// How often an idle table's count is stored. What was counted since is lost when its job moves to another machine.
+const STORE_IDLE_EVERY_SECONDS: u64 = 300;
+
+/// A table's newest time, in seconds since 1970, as a pass has found it.
+#[derive(Serialize, Deserialize)]
+struct Sighting {
+    newest: i64,
+    at: Moment,
+}
 
 /// Makes pass after pass over a table, until it is dropped.
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, table: RelationId) {
@@ -126,18 +138,29 @@ async fn zone_of_streams(
     let now = snapshot.time().max(SystemTime::now());
     let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64 + SKEW_SECONDS;
     let newest = newest_time(snapshot, id, expiry.column, now + MAX_SECONDS_EAST).await?;
-    let by_age = (now.saturating_sub(newest).max(0) as u64 / 1800).min(*WESTERN_HALF_HOURS.end());
-    let found = Offset { last: by_age, history_token: newest.to_be_bytes().into() };
-    let half_hours = match stored {
-        Some(stored) if stored.history_token == found.history_token => stored.last.min(by_age),
-        _ => {
-            let offsets = vec![(id, Expiry::PRODUCER.into(), found)];
-            job.admit(Batch { writes: Vec::new(), offsets }).await.map(|_| by_age)?
-        }
-    };
+    let idle_seconds = idle_seconds(job, id, stored, newest).await?;
+    let age_at_arrival = (now.saturating_sub(newest).max(0) as u64).saturating_sub(idle_seconds);
+    let half_hours = (age_at_arrival / 1800).min(*WESTERN_HALF_HOURS.end());
     Ok(WESTERN_HALF_HOURS
         .contains(&half_hours)
         .then(|| format!("GMT+{:02}:{:02}", half_hours / 2, half_hours % 2 * 30)))
+}
+
+/// For how long a table has had this `newest` time, at least. The count so far is `stored` among its offsets, with a [`Sighting`].
+async fn idle_seconds(job: &Job, table: RelationId, stored: Option<Offset>, newest: i64) -> Result<u64> {
+    let now = Moment::now();
+    let counted = stored.and_then(|stored| {
+        let seen = serde_json::from_slice::<Sighting>(&stored.history_token).ok().filter(|it| it.newest == newest)?;
+        Some((stored.last, now.at_least_since(seen.at).map(|elapsed| elapsed.as_secs())))
+    });
+    let (earlier, since) = counted.unwrap_or_default();
+    let idle_seconds = earlier + since.unwrap_or(0);
+    if since.is_none_or(|since| since >= STORE_IDLE_EVERY_SECONDS) {
+        let history_token = serde_json::to_vec(&Sighting { newest, at: now }).expect("plain data");
+        let offsets = vec![(table, Expiry::PRODUCER.into(), Offset { last: idle_seconds, history_token })];
+        drop(job.admit(Batch { writes: Vec::new(), offsets }).await?);
+    }
+    Ok(idle_seconds)
 }
 
 /// The newest time in a column that isn't past a `limit`, in seconds since 1970; or the least of all times.

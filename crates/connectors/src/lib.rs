@@ -12,6 +12,7 @@
 mod expiry;
 mod job;
 mod kafka;
+mod moment;
 mod options;
 mod ownership;
 mod postgres;

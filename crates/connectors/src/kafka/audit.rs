@@ -12,12 +12,12 @@ use seamline_core::Result;
 
 use super::decode::Decoded;
 use super::history_token::LastReads;
-use super::moment::Moment;
 use super::reread::Reread;
 use super::row_key::row_keys;
 use super::sink::ledger::{Ledger, hash};
 use super::sink::topic::Ranges;
 use super::stop;
+use crate::moment::Moment;
 
 /// How often the topic is read up to its present end. During one read, a key's message may give way to a later one behind that end.
 const MAX_READS: usize = 3;

@@ -23,12 +23,12 @@ use super::brokers::{Brokers, Client, Offsets, Survey, TIMEOUT, connect};
 use super::decode::{Decoded, Decoder};
 use super::format::{Recheck, UsedSchema};
 use super::history_token::{self, LastReads, Mismatch};
-use super::moment::Moment;
 use super::progress::{Ends, Progress};
 use super::reader::{Reader, Round};
 use super::share::{self, Share};
 use super::stop;
 use crate::job::{DOWN, RETRY_AFTER, panicked};
+use crate::moment::Moment;
 
 /// Those that come while the brokers are asked for the id share the next question.
 const UNCONFIRMED_BATCHES: usize = 4;

@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 
 use super::format::History;
 use super::message::Message;
-use super::moment::{Moment, Uptime};
 use super::native::is_marker;
 use super::packed::{Packed, Unpacked};
 use super::settings::Settings;
+use crate::moment::{Moment, Uptime};
 
 /// The number of a partition's leader, which rises with each election, and the offset of a message that it has written.
 #[derive(Clone, Copy, Serialize, Deserialize)]

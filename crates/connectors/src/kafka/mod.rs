@@ -25,7 +25,6 @@ mod holders;
 mod lag;
 mod merge;
 mod message;
-mod moment;
 mod native;
 mod omitted;
 mod packed;

@@ -17,9 +17,9 @@ use seamline_core::catalog::Relation;
 
 use super::brokers::{Brokers, Offsets};
 use super::history_token::{Gap, LastRead, LastReads, LeaderEpoch};
-use super::moment::Moment;
 use super::settings::Start;
 use super::{stop, tombstones};
+use crate::moment::Moment;
 
 /// How often the time at which an idle partition was complete is committed, in milliseconds.
 const COMMIT_IDLE_EVERY_MS: i64 = 10_000;

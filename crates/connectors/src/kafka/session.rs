@@ -29,7 +29,6 @@ use super::gaps::BEHIND_GAP;
 use super::history_token::{LastRead, LastReads};
 use super::lag::LagMeter;
 use super::message::{Mark, Message};
-use super::moment::Moment;
 use super::registry::OUTAGE;
 use super::reject::{Reject, RejectsTable};
 use super::rejects::{Rejects, Retried};
@@ -41,6 +40,7 @@ use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
 use super::{added_columns, audit, thread};
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
+use crate::moment::Moment;
 
 /// How often a table that is being copied is compared with its topic's ends.
 const CHECK_COPY_EVERY: Duration = Duration::from_millis(100);
@@ -372,7 +372,8 @@ impl Session<'_> {
             }
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
             let retried = Retried::from_iter(batch.iter().map(|it| (it.place, it.was_filed)));
-            let decoded = self.with_decoder(offsets, |decoder| decode_again(decoder, batch)).await?;
+            let backlog_ends = offsets.iter().map(|(&partition, read)| (partition, read.backlog_end)).collect();
+            let decoded = self.with_decoder(offsets, move |it| decode_again(it, batch, &backlog_ends)).await?;
             self.note_unread_fields(&decoded.unread_fields).await?;
             let writes = rejects.writes(self.job, decoded, &retried).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
@@ -443,7 +444,7 @@ impl Session<'_> {
 }
 
 /// Those that are rejected again keep their place in the order.
-fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
+fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>, backlog_ends: &Offsets) -> Result<Decoded> {
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
     for &Reject { place: (partition, offset), timestamp_ms, ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
@@ -458,7 +459,7 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decod
             value: message.as_deref(),
             mark,
             gap,
-            follows_missed: gap.is_some(),
+            follows_missed: gap.is_some() && backlog_ends.get(&partition).is_none_or(|&end| offset > end),
             ..Message::default()
         });
     }

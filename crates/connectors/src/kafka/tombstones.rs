@@ -7,7 +7,7 @@
 use seamline_core::Result;
 
 use super::brokers::{Brokers, Offsets};
-use super::moment::Moment;
+use crate::moment::Moment;
 
 /// How far a message's timestamp may lie ahead of this worker's clock before neither is believed, in milliseconds.
 const MAX_SKEW_MS: i64 = 60_000;

@@ -96,7 +96,7 @@ pub struct Events {
     halves: BTreeMap<Position, Half>,
     /// The latest that `halves` lacks, as they came before a restart or have been evicted.
     forgotten: LatestHalves,
-    /// When it began to read, in milliseconds since 1970.
+    /// What becomes [`History::began_ms`], if it reads the table's first event.
     began_ms: u64,
 }
 
@@ -345,13 +345,11 @@ impl Events {
         after: &impl Record,
         position: Option<Position>,
     ) -> Result<(), Reason> {
-        let columns = &after.columns().all;
+        let (columns, began_ms) = (&after.columns().all, *self.history.began_ms.get_or_insert(self.began_ms));
         let is_left_out = |&column: &usize| {
             let Some((element, at)) = columns[column].ty.element().zip(position) else { return false };
-            let is_overdue = at.is_exact()
-                && at.time_ms > self.began_ms
-                && !table.was_added(column)
-                && !self.history.has_seen(column);
+            let is_overdue =
+                at.is_exact() && at.time_ms > began_ms && !table.was_added(column) && !self.history.has_seen(column);
             (element == Type::Interval || is_overdue)
                 && !columns[column].declared.is_ignored
                 && !columns[column].name.is_empty()

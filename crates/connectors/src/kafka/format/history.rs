@@ -25,6 +25,8 @@ pub struct History {
     tables: Vec<u32>,
     /// None before the first event, and in a history that an earlier release has stored.
     key_changes: Option<KeyChanges>,
+    /// When the table began to read events, in milliseconds since 1970. It is stored, so that a restart changes no event's verdict.
+    pub(super) began_ms: Option<u64>,
     pub(super) arrays: ArrayHistory,
     /// Those of the keys' schemas and of the values', in a binary format.
     pub schemas: [Digests; 2],
@@ -41,6 +43,7 @@ impl History {
             }
             all.record(history.latest);
             all.bound.raise_to(history.bound);
+            all.began_ms = all.began_ms.into_iter().chain(history.began_ms).min();
             all.schemas.iter_mut().zip(&history.schemas).for_each(|(all, own)| all.extend(own));
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);

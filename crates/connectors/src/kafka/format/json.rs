@@ -9,7 +9,9 @@ use serde_json::Deserializer;
 use super::record::Reason;
 
 /// How a sink writes a `json` or `jsonb` value that is JSON's null. To any other reader, it is the same as the `null` for SQL's NULL.
-pub const NULL_VALUE: &str = "null\t";
+///
+/// No writer that indents or aligns alternates spaces and tabs like this. Unlike a header, the mark stays with a rejected message.
+pub const NULL_VALUE: &str = "null \t \t\t  \t";
 
 /// Whether an `item` for this type is a [`NULL_VALUE`]. It must be a slice of the object or the array `whole`.
 pub fn is_null_value(ty: Type, item: &str, whole: &str) -> bool {

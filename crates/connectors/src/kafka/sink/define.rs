@@ -17,7 +17,7 @@ use seamline_sql::{Field, Type};
 use tokio_util::sync::CancellationToken;
 
 use super::format::SinkFormat;
-use super::settings::{Signature, SinkSettings};
+use super::settings::{Signature, SinkSettings, cluster_tag};
 use super::topic::{Ranges, Topic};
 use crate::kafka::brokers::{Complaints, TIMEOUT, connect};
 use crate::kafka::define::CONNECTOR;
@@ -53,6 +53,7 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     options.required(Sink::PRIMARY_KEY)?;
     options.no_more()?;
     let (has_secrets, settings, owner) = (options.has_secrets(), Secret(String::new()), vault.owner().await?);
+    let cluster = cluster_tag(&owner);
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
     let fields = Vec::from_iter(sink.columns.iter().map(|it| Field { name: it.name.clone(), ty: Type::of(it) }));
     let key = Vec::from_iter(sink.sink_columns(Sink::PRIMARY_KEY)?.into_iter().map(|place| fields[place].clone()));
@@ -62,11 +63,14 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     if let Some((_, other)) = catalog.iter().find(|(_, other)| address(other) == address(sink)) {
         return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"", other.name)));
     }
-    let (name, settings) = (sink.name.clone(), connection.clone());
-    // Its schema may have been renamed since it last wrote; unless the writer may be its namesake in another schema.
+    let (name, settings, own_cluster) = (sink.name.clone(), connection.clone(), cluster.clone());
+    // Its schema may have been renamed since it last wrote; unless the writer may be a live namesake, here or in another cluster.
     let is_namesake = |other: &Relation| other.sink.is_some() && split(&other.name).1 == split(&name).1;
     let has_namesake = catalog.iter().any(|(_, other)| is_namesake(other));
-    let is_own = move |writer: &str| writer == name || !has_namesake && split(writer).1 == split(&name).1;
+    let is_own = move |writer: &str, cluster: Option<&[u8]>| {
+        let is_gone = !has_namesake && cluster == Some(own_cluster.as_bytes());
+        writer == name || is_gone && split(writer).1 == split(&name).1
+    };
     let open = move || Topic::new(settings, CancellationToken::new());
     let claimed = thread::spawn(open, move |topic| claim(topic, is_own))?;
     let predecessor = claimed.await.map_err(|error| invalid(error.message))?;
@@ -85,7 +89,7 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
             )));
         }
     }
-    let settings = vault.seal(&SinkSettings { connection, format, signature }, has_secrets)?;
+    let settings = vault.seal(&SinkSettings { connection, format, signature, cluster }, has_secrets)?;
     sink.sink.as_mut().expect("set above").settings = settings;
     Ok(())
 }
@@ -107,8 +111,8 @@ fn check_key(key: &[Field]) -> Result<()> {
     Ok(())
 }
 
-/// Creates the topic, or checks that its first message is of a sink whose name `is_own`.
-fn claim(topic: &Topic, is_own: impl Fn(&str) -> bool) -> Result<Option<Predecessor>> {
+/// Creates the topic, or checks that its first message is of a sink that `is_own`, by its name and its cluster's tag.
+fn claim(topic: &Topic, is_own: impl Fn(&str, Option<&[u8]>) -> bool) -> Result<Option<Predecessor>> {
     let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
     if bounds.ends.is_empty() {
         return create(settings).map(|()| None);
@@ -117,16 +121,16 @@ fn claim(topic: &Topic, is_own: impl Fn(&str) -> bool) -> Result<Option<Predeces
         Ranges::from_iter(bounds.ends.iter().map(|(partition, &end)| (*partition, bounds.starts[partition]..end)));
     let mut first = None;
     let read = topic.read(&all, |found| {
-        first = Some(found.signature.and_then(Signature::parse));
+        first = Some(found.signature.and_then(Signature::parse).map(|it| (is_own(&it.name, found.cluster), it)));
         Err(SqlState::POSTPONED.error("one message is enough"))
     });
     match first {
         None => read.map(|_| None),
-        Some(Some(writer)) if is_own(&writer.name) => find_predecessor(topic, all),
+        Some(Some((true, _))) => find_predecessor(topic, all),
         Some(writer) => Err(invalid(format!(
             "topic \"{}\" has messages of {}, whose keys this sink would delete",
             settings.topic,
-            writer.map_or("another producer".into(), |writer| format!("a sink named \"{}\"", writer.name))
+            writer.map_or("another producer".into(), |(_, writer)| format!("a sink named \"{}\"", writer.name))
         ))),
     }
 }

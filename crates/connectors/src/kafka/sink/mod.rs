@@ -34,7 +34,7 @@ use self::checkpoint::Checkpoint;
 pub use self::define::define;
 use self::producer::BatchBytes;
 use self::sender::Sender;
-use self::settings::SinkSettings;
+use self::settings::{SinkSettings, cluster_tag};
 use super::thread;
 use crate::job::{DOWN, Job, RETRY_AFTER, contained, panicked};
 use crate::sink::{Destination, RETENTION, session};
@@ -74,7 +74,8 @@ impl<'a> Connection<'a> {
         snapshot: Arc<dyn Snapshot>,
         batch_bytes: BatchBytes,
     ) -> Result<Self> {
-        let settings: SinkSettings = job.vault.open(&sink.sink.as_ref().expect("a sink").settings)?;
+        let stored = sink.sink.as_ref().expect("a sink");
+        let settings = SinkSettings { cluster: cluster_tag(&stored.owner), ..job.vault.open(&stored.settings)? };
         let checkpoint = Checkpoint::load(&*snapshot, id).await?;
         let ((tasks, queued), stop) = (mpsc::channel::<Task>(), CancellationToken::new());
         let (runtime, generation, stopped) = (Handle::current(), job.source_writer.clone(), stop.clone());

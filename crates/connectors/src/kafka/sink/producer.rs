@@ -17,7 +17,7 @@ use seamline_core::{Error, Result, memory};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::digest;
-use super::settings::{EPOCH_HEADER, SINK_HEADER, SinkSettings};
+use super::settings::{CLUSTER_HEADER, EPOCH_HEADER, SINK_HEADER, SinkSettings};
 use super::topic::check_wanted;
 use crate::job::DOWN;
 use crate::kafka::share::MIN_FETCH_BYTES;
@@ -110,6 +110,7 @@ pub struct Producer {
     client: BaseProducer<Context>,
     topic: String,
     signature: String,
+    cluster: String,
     sent_bytes: usize,
     /// What `sent_bytes` may reach before the acknowledgements must be looked at again.
     credit_bytes: usize,
@@ -134,7 +135,15 @@ impl Producer {
         // Printed, the error might quote a password.
         let client = client.map_err(|_| DOWN.error("librdkafka can't make a producer"))?;
         let (topic, signature) = (settings.connection.topic.clone(), settings.signature.to_string());
-        Ok(Self { client, topic, signature, sent_bytes: 0, credit_bytes: 0, stopped })
+        Ok(Self {
+            client,
+            topic,
+            signature,
+            cluster: settings.cluster.clone(),
+            sent_bytes: 0,
+            credit_bytes: 0,
+            stopped,
+        })
     }
 
     /// Queues a message. Without a value it is a tombstone.
@@ -145,9 +154,10 @@ impl Producer {
             self.credit_bytes = self.sent_bytes + max_bytes / 2;
         }
         let header = |name: &'static CStr, value| Header { key: name.to_str().expect("ASCII"), value: Some(value) };
-        let headers = OwnedHeaders::new_with_capacity(2)
+        let headers = OwnedHeaders::new_with_capacity(3)
             .insert(header(EPOCH_HEADER, epoch))
-            .insert(header(SINK_HEADER, &self.signature));
+            .insert(header(SINK_HEADER, &self.signature))
+            .insert(header(CLUSTER_HEADER, &self.cluster));
         let bytes = MESSAGE_OVERHEAD_BYTES + key.len() + value.unwrap_or_default().len();
         let record = BaseRecord::with_opaque_to(&self.topic, bytes).partition(partition).key(key).headers(headers);
         let sent = self.client.send(BaseRecord { payload: value, ..record });

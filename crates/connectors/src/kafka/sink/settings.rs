@@ -12,6 +12,8 @@ use crate::kafka::settings::Settings as Connection;
 pub const EPOCH_HEADER: &CStr = c"seamline-epoch";
 /// The header that has a [`Signature`].
 pub const SINK_HEADER: &CStr = c"seamline-sink";
+/// The header that has a [`cluster_tag`].
+pub const CLUSTER_HEADER: &CStr = c"seamline-cluster";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SinkSettings {
@@ -19,6 +21,14 @@ pub struct SinkSettings {
     pub connection: Connection,
     pub format: SinkFormat,
     pub signature: Signature,
+    /// The [`cluster_tag`] of the sink's owner, once it runs.
+    #[serde(skip)]
+    pub cluster: String,
+}
+
+/// A short name for the cluster that is a sink's `owner`.
+pub fn cluster_tag(owner: &str) -> String {
+    format!("{:08x}", crc32fast::hash(owner.as_bytes()))
 }
 
 /// Says which sink has sent a message. Of two that meet in a topic, the older gives way, or each would undo the other's messages for ever.

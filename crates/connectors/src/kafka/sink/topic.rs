@@ -12,7 +12,7 @@ use seamline_core::{Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{Checkpoint, Digests, digest};
-use super::settings::SINK_HEADER;
+use super::settings::{CLUSTER_HEADER, SINK_HEADER};
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
 use crate::kafka::native::{header_of, is_marker};
@@ -37,6 +37,8 @@ pub struct Found<'a> {
     pub value: Option<&'a [u8]>,
     /// Its [`SINK_HEADER`].
     pub signature: Option<&'a [u8]>,
+    /// Its [`CLUSTER_HEADER`].
+    pub cluster: Option<&'a [u8]>,
 }
 
 /// How a read has ended.
@@ -175,7 +177,7 @@ impl Topic {
 }
 
 impl<'a> Found<'a> {
-    fn new(message: &'a impl Message, signature: Option<&'a [u8]>) -> Self {
+    fn new(message: &'a impl Message, [signature, cluster]: [Option<&'a [u8]>; 2]) -> Self {
         Self {
             partition: message.partition(),
             offset: message.offset() as u64,
@@ -183,6 +185,7 @@ impl<'a> Found<'a> {
             key: message.key(),
             value: message.payload(),
             signature,
+            cluster,
         }
     }
 }
@@ -196,12 +199,13 @@ impl Reached {
     ) -> Result<()> {
         let partition = message.partition();
         let Some(mut packed) = Packed::behind(message) else {
-            return visit(self.pass(Found::new(message, header_of(message, SINK_HEADER))));
+            let headers = [SINK_HEADER, CLUSTER_HEADER].map(|name| header_of(message, name));
+            return visit(self.pass(Found::new(message, headers)));
         };
         let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
             match next {
-                Unpacked::Message(message) => visit(self.pass(Found::new(&message, None)))?,
+                Unpacked::Message(message) => visit(self.pass(Found::new(&message, [None; 2])))?,
                 Unpacked::TooLarge { .. } if skips_large => {}
                 Unpacked::TooLarge { .. } => return Err(unreadable("a message is too large".into())),
             }

@@ -2,6 +2,7 @@
 
 use std::fs::read_to_string;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ impl Uptime {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Moment {
     /// In milliseconds since 1970.
     pub wall_ms: i64,
@@ -40,7 +41,16 @@ impl Moment {
     /// The milliseconds since an `earlier` moment, if one machine has been up from then to now. The wall clock can only add to
     /// them, which it does rightly if a virtual machine was frozen.
     pub fn since(self, earlier: Self) -> Option<i64> {
+        Some(self.uptime_since(earlier)?.max(self.wall_ms - earlier.wall_ms))
+    }
+
+    /// The time since an `earlier` moment on which the uptime and the wall clock agree, if neither has gone back.
+    pub fn at_least_since(self, earlier: Self) -> Option<Duration> {
+        self.uptime_since(earlier)?.min(self.wall_ms - earlier.wall_ms).try_into().ok().map(Duration::from_millis)
+    }
+
+    fn uptime_since(self, earlier: Self) -> Option<i64> {
         let (now, then) = self.uptime.zip(earlier.uptime)?;
-        (now.boot == then.boot && now.ms >= then.ms).then(|| (now.ms - then.ms).max(self.wall_ms - earlier.wall_ms))
+        (now.boot == then.boot && now.ms >= then.ms).then(|| now.ms - then.ms)
     }
 }
