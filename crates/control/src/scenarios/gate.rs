@@ -76,8 +76,8 @@ fn any_number_of_workers_go_once_they_have_stopped_commits_or_streams_for_twenty
         story.stall(if probe == Probe::Log { |_| false } else { UPLOADS });
         assert_eq!(starts(story.suspicion(&SIX[2..], probe, 19_000)), "");
         assert_eq!(story.suspicion(&SIX[2..], probe, 2_000).who_is_out(), "cdef");
-        let owners = story.trace.iter().rev().find_map(|line| line.strip_prefix("start ")?.split(' ').next()).unwrap();
-        assert_eq!(['a', 'b'].map(|name| owners.matches(name).count()), [30, 30]);
+        let nodes = story.say("a", ToLeader::Status(0)).status.take().unwrap().nodes;
+        assert_eq!(["a", "b"].map(|name| nodes.iter().find(|it| it.name == name).unwrap().partitions), [30, 30]);
         story.resume().probe_takes = |_, _, _| 10;
         assert_eq!(story.wait(30_000).commit.as_ref().unwrap().members.len(), 6);
     }
