@@ -217,7 +217,8 @@ def test_a_backfill_competes_with_other_programs_without_privileges_too(launch):
     threads = [int(thread) for thread in os.listdir(f"/proc/{worker.pid}/task")]
     hog = cluster.spawn_node([sys.executable, "-c", "while True: pass"], "hog")
     for thread in [hog.pid, *threads]:
-        os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
     assert answers_within(20, cluster, "CREATE MATERIALIZED VIEW v AS SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
 
 
@@ -232,7 +233,8 @@ def test_a_backfill_competes_with_so_many_programs_that_epochs_wait_too(launch):
     cluster.sql("CREATE TABLE live (id int PRIMARY KEY, n int)", "INSERT INTO live SELECT id, 0 FROM generate_series(1, 1000) ids (id)")
     hogs = [cluster.spawn_node([sys.executable, "-c", "while True: pass"], f"hog{it}") for it in range(30)]
     for thread in [*(hog.pid for hog in hogs), *map(int, os.listdir(f"/proc/{worker.pid}/task"))]:
-        os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
     cluster.create_view("v", "SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
     deadline = time.monotonic() + 60
     while (view := cluster.view("v")).state != "ready":

@@ -41,6 +41,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
+- [A backfill that met many hung objects stopped all others](many-hung-objects-stopped-backfills.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
 - [A backup never ended if objects were replaced faster than it copied them](backup-outrun-by-writes.md)

@@ -236,7 +236,7 @@ impl Bucket {
                 if let Some(folder) = self.folder.as_deref() {
                     let (file, path) = ([folder, path.as_ref()].iter().collect(), path.clone());
                     let read = async move { attempt.objects.get_opts(&path, options).await?.bytes().await };
-                    return self.file_reads.run(file, read).await?;
+                    return self.file_reads.run(file, self.tries_files_first, read).await?;
                 }
                 let answer = attempt.objects.get_opts(path, options).await?;
                 let Range { start, end } = answer.range;

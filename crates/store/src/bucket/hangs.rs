@@ -88,7 +88,12 @@ impl Hanging {
 impl Bucket {
     /// The same, for readers that hold nobody up. To them an object whose reads hang is an outage.
     pub(crate) fn waiting_out_hangs(self) -> Self {
-        Self { hanging: None, ..self }
+        Self { hanging: None, tries_files_first: true, ..self }
+    }
+
+    /// The same, for readers whose verdicts are to fail no others, as they themselves only go on to wait elsewhere.
+    pub(crate) fn judging_hangs_apart(self) -> Self {
+        Self { hanging: Some(Default::default()), ..self.waiting_out_hangs() }
     }
 
     /// [Downloads](Self::download) from a file, or else fails with an error that [`is_hang`].
@@ -141,7 +146,12 @@ impl Bucket {
         let attempts = if self.unpooled.is_some() { ROUNDS } else { 1 };
         let mut reads = FuturesUnordered::new();
         for round in 0..ROUNDS {
-            reads.extend((round < attempts).then(|| self.client_for(1).get_range(path, range.clone())));
+            reads.extend((round < attempts).then(|| async {
+                match self.tries_files_first && self.folder.is_some() {
+                    true => self.download(path, Some(range.clone()), len).await,
+                    false => self.client_for(1).get_range(path, range.clone()).await,
+                }
+            }));
             let other = async {
                 let began = Instant::now();
                 sleep(ROUND / 2).await;

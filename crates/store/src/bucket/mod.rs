@@ -134,6 +134,8 @@ pub struct Bucket {
     uploads: Arc<[ByteBudget; 2]>,
     unreadable: Arc<Unreadable>,
     file_reads: Arc<FileReads>,
+    /// See [`FileReads::run`].
+    tries_files_first: bool,
     /// See [`Self::repairing`].
     repairs: bool,
     /// Unless it is [waiting out hangs](Self::waiting_out_hangs).
@@ -172,6 +174,7 @@ impl Bucket {
             file_reads: Arc::default(),
             repairs: false,
             hanging: Some(Arc::default()),
+            tries_files_first: false,
             slowed: None,
         }
     }

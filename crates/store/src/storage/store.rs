@@ -12,7 +12,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::CacheStats;
 use seamline_core::memory::Account;
-use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -78,17 +78,14 @@ struct Lane {
     /// Bounds the parts that have been asked for and not yet handed to their readers.
     reads: ByteBudget,
     fetcher: Arc<Fetcher>,
+    /// Where its readers wait for objects whose reads hang, so that they keep none of this lane's turns and bytes. Without one, they fail.
+    for_hangs: Option<Arc<Lane>>,
 }
 
 impl Lane {
-    fn new(
-        bucket: Bucket,
-        (disk, memory): (&Arc<DiskCache>, &Arc<MemoryCache>),
-        window: Window,
-        bytes: u64,
-    ) -> Arc<Self> {
+    fn new(bucket: Bucket, (disk, memory): (&Arc<DiskCache>, &Arc<MemoryCache>), window: Window, bytes: u64) -> Self {
         let fetcher = Arc::new(Fetcher::new(bucket, disk.clone(), memory.clone(), window, bytes));
-        Arc::new(Self { reads: ByteBudget::new(bytes), fetcher })
+        Self { reads: ByteBudget::new(bytes), fetcher, for_hangs: None }
     }
 }
 
@@ -120,13 +117,13 @@ impl Store {
 
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
-        let patient = bucket.clone().waiting_out_hangs();
-        let lane = |bucket: &Bucket, bytes| Lane::new(bucket.clone(), (&disk, &memory), Window::fixed(), bytes);
+        let lane = |bucket, bytes| Lane::new(bucket, (&disk, &memory), Window::fixed(), bytes);
+        let for_hangs = Some(lane(bucket.clone().waiting_out_hangs(), fetch_bytes).into());
         Self {
-            lane: lane(&bucket, lane_bytes),
-            background_lane: lane(&patient, lane_bytes),
-            read_lane: lane(&bucket, fetch_bytes),
-            long_read_lane: lane(&bucket, fetch_bytes),
+            lane: lane(bucket.clone(), lane_bytes).into(),
+            background_lane: Lane { for_hangs, ..lane(bucket.clone().judging_hangs_apart(), lane_bytes) }.into(),
+            read_lane: lane(bucket.clone(), fetch_bytes).into(),
+            long_read_lane: lane(bucket.clone(), fetch_bytes).into(),
             bucket,
             memory,
             disk,
@@ -163,7 +160,7 @@ impl Store {
     pub(crate) fn for_prefetching(&self) -> Self {
         let (bucket, bytes) =
             (self.bucket.clone().waiting_out_hangs(), self.fetch_bytes.saturating_mul(READERS_AT_ONCE));
-        Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Window::yielding(), bytes), ..self.clone() }
+        Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Window::yielding(), bytes).into(), ..self.clone() }
     }
 
     /// The same, for clients' reads, which come in any number and so take turns only with each other.
@@ -371,14 +368,23 @@ impl Store {
     async fn read(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
         let (store, addresses) = (self.clone(), addresses.to_vec());
         let reading = async move {
-            let _reserved = store.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
-            store.read_reserved(&addresses).await
+            match store.read_in_turn(&addresses).await {
+                Err(error) => Box::pin(store.for_hangs(error)?.read_in_turn(&addresses)).await,
+                read => read,
+            }
         };
         // The reader pays for the parts that it holds and the cache doesn't, even if it had to wait its turn.
         detached(Account::current().run(Box::pin(reading))).await
     }
 
-    async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
+    /// The handle through which a read that has met this `error` is to wait, if it may be a [hang](Lane::for_hangs).
+    fn for_hangs(&self, error: Error) -> Result<Self> {
+        let lane = self.lane.for_hangs.clone().filter(|_| error.state == SqlState::UNREADABLE);
+        lane.map(|lane| Self { lane, ..self.clone() }).ok_or(error)
+    }
+
+    async fn read_in_turn(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
+        let _reserved = self.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
         self.heat(addresses.iter().map(|address| address.extent));
         let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
@@ -433,7 +439,10 @@ impl Store {
                 None => fetches.push(self.fetch(segment, &[])),
             }
         }
-        try_join_all(fetches).await.map(drop)
+        match try_join_all(fetches).await {
+            Err(error) => Box::pin(self.for_hangs(error)?.make_local(segments)).await,
+            Ok(_) => Ok(()),
+        }
     }
 
     /// Copies a segment from the disk cache to the memory cache, if that lacks it. False if there is no room.
