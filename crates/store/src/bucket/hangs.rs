@@ -146,7 +146,7 @@ impl Bucket {
         let attempts = if self.unpooled.is_some() { ROUNDS } else { 1 };
         let mut reads = FuturesUnordered::new();
         for round in 0..ROUNDS {
-            reads.extend((round < attempts).then(|| async {
+            reads.extend((round < attempts).then_some(async {
                 match self.tries_files_first && self.folder.is_some() {
                     true => self.download(path, Some(range.clone()), len).await,
                     false => self.client_for(1).get_range(path, range.clone()).await,
