@@ -9,6 +9,7 @@ import signal
 import threading
 import time
 
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -325,6 +326,24 @@ def test_a_serializable_string_reads_any_table_of_a_slot_that_keeps_changing(clu
             lambda: rows(cluster, "first") == rows(cluster, "second") == [(1, last.result())],
             "both have the last change",
         )
+
+
+def test_a_first_copy_is_whole_beside_a_paused_table(launch):
+    def starve(_):
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            string = "INSERT INTO seen SELECT n FROM hot WHERE id = 1; SELECT pg_sleep(0.9)"
+            cluster.sql("SET default_transaction_isolation = serializable", string)
+
+    with Upstream() as upstream, Upstream() as other:
+        cluster = launch(workers=1)
+        other.sql("CREATE TABLE hot (id int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0)")
+        cluster.sql(f"CREATE TABLE hot {other.source('hot')}", "CREATE TABLE seen (n int)")
+        with repeating(lambda n: other.sql(f"UPDATE hot SET n = {n}")), repeating(starve):
+            for name in (f"t{n}" for n in range(25)):
+                upstream.sql(f"CREATE TABLE {name} (id int PRIMARY KEY)")
+                upstream.sql(f"INSERT INTO {name} SELECT generate_series(1, 100)")
+                cluster.sql(f"CREATE TABLE {name} {upstream.source(name)}")
+                assert cluster.value(f"SELECT count(*) FROM {name}") == 100
 
 
 @known_issue("a slow string that has read its rows never commits while a stream keeps changing them", strict=False)

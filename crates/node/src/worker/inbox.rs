@@ -146,21 +146,13 @@ impl Admitted {
     }
 }
 
-/// Which of some `batches`, in their order, wait while tables are `paused`: those with an offset of such a table, and those that would
-/// overtake them. A connector's batch can span tables, and one without offsets may be any connector's.
+/// Which of some `batches`, in their order, wait while tables are `paused`: those with an offset of such a table, and all later ones of
+/// their origins.
 fn waiting_for<'a>(paused: &[RelationId], batches: impl Iterator<Item = (&'a Origin, &'a Batch)>) -> Vec<bool> {
-    let (mut held_tables, mut held_origins) = (BTreeSet::from_iter(paused.iter().copied()), BTreeSet::new());
-    let waits = |(origin, Batch { offsets, .. }): (&'a Origin, &'a Batch)| {
-        let tables = || offsets.iter().map(|&(table, ..)| table);
-        let waits = match offsets.is_empty() {
-            true => held_origins.contains(origin),
-            false => tables().any(|table| held_tables.contains(&table)),
-        };
-        if waits {
-            held_tables.extend(tables());
-            held_origins.insert(origin);
-        }
-        waits
+    let mut held = BTreeSet::new();
+    let waits = |(origin, batch): (&'a Origin, &'a Batch)| {
+        held.extend(batch.offsets.iter().any(|(table, ..)| paused.contains(table)).then_some(origin));
+        held.contains(origin)
     };
     batches.map(waits).collect()
 }
@@ -450,8 +442,8 @@ mod tests {
             writes: Vec::new(),
             offsets: tables.iter().map(|&table| (RelationId(table), "log".into(), 1.into())).collect(),
         };
-        let batches = [&[][..], &[1], &[2], &[1, 2], &[1], &[3], &[]].map(batch);
+        let batches = [&[][..], &[1], &[1, 2], &[1], &[], &[3]].map(batch);
         let all = batches.iter().map(|it| (&Origin::Connectors, it)).chain([(&Origin::Statements, &batches[0])]);
-        assert_eq!(waiting_for(&[RelationId(2)], all), [false, false, true, true, true, false, true, false]);
+        assert_eq!(waiting_for(&[RelationId(2)], all), [false, false, true, true, true, true, false]);
     }
 }
