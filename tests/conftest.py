@@ -9,6 +9,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle, Postgres  # noqa: E402
 from harness.kafka import Mock, Tansu  # noqa: E402
+from harness.registry import Registry  # noqa: E402
 
 #: The modules whose views must scan their tables: they are about backfills, about what those cost, or about each query's own operators.
 SCANNING = """backfills seam indexes joins shapes listings watching explain writes
@@ -70,6 +71,19 @@ def mock():
 def tansu(tmp_path):
     with Tansu(tmp_path) as broker:
         yield broker
+
+
+@pytest.fixture
+def registry():
+    with Registry() as registry:
+        yield registry
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """For `--external`."""
+    (tmp_path / "lake").mkdir()
+    return tmp_path / "lake"
 
 
 @pytest.hookimpl(wrapper=True)

@@ -26,12 +26,6 @@ def cluster(launch):
 
 
 @pytest.fixture
-def registry():
-    with Registry() as registry:
-        yield registry
-
-
-@pytest.fixture
 def follow(cluster, mock, registry):
     def follow(columns, messages, format="avro", **options):
         source = mock.source("t", format=format, schema_registry=registry.url, **options)

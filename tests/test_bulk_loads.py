@@ -26,12 +26,6 @@ TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(id) FROM t"
 
 
 @pytest.fixture
-def folder(tmp_path):
-    (tmp_path / "lake").mkdir()
-    return tmp_path / "lake"
-
-
-@pytest.fixture
 def cluster(launch, folder):
     return launch(external=folder)
 

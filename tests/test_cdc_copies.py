@@ -9,19 +9,27 @@ from harness.following import agree, await_error
 from harness.relay import Relay
 
 
-def test_a_copy_that_keeps_starting_over_says_so_and_ends_once_it_has_time(stack, launch):
+def with_a_copy_that_never_ends(stack, launch, is_cut):
+    """Each attempt hangs or is cut off, until the relay drops no more. The semaphore counts them."""
     cluster, upstream = launch(workers=1), stack.enter_context(Upstream())
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
     relay, attempts = stack.enter_context(Relay(upstream.port)), threading.Semaphore(0)
 
-    def stall_the_copy(_connection, data, _is_request):
+    def drop_the_copy(connection, data, _is_request):
         if is_copy := b"SELECT tableoid" in data:
             attempts.release()
+            if is_cut:
+                connection.client.shutdown(socket.SHUT_RDWR)
         return is_copy
 
-    relay.drops = stall_the_copy
+    relay.drops = drop_the_copy
     url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
     cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t', url=url)}")
+    return cluster, upstream, relay, attempts
+
+
+def test_a_copy_that_keeps_starting_over_says_so_and_ends_once_it_has_time(stack, launch):
+    cluster, upstream, relay, attempts = with_a_copy_that_never_ends(stack, launch, is_cut=False)
     for _ in range(4):
         assert attempts.acquire(timeout=PATIENCE_S)
         cluster.kill()
@@ -35,19 +43,7 @@ def test_a_copy_that_keeps_starting_over_says_so_and_ends_once_it_has_time(stack
 
 
 def test_a_copy_that_has_kept_starting_over_for_an_hour_stops_its_table(stack, launch, tmp_path):
-    cluster, upstream = launch(workers=1), stack.enter_context(Upstream())
-    upstream.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-    relay, attempts = stack.enter_context(Relay(upstream.port)), threading.Semaphore(0)
-
-    def cut_the_copy(connection, data, _is_request):
-        if is_copy := b"SELECT tableoid" in data:
-            attempts.release()
-            connection.client.shutdown(socket.SHUT_RDWR)
-        return is_copy
-
-    relay.drops = cut_the_copy
-    url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
-    cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t', url=url)}")
+    cluster, upstream, relay, attempts = with_a_copy_that_never_ends(stack, launch, is_cut=True)
     assert all(attempts.acquire(timeout=PATIENCE_S) for _ in range(9))
     cluster.kill()
     cluster.environment |= wrong_clock(tmp_path, 3700)

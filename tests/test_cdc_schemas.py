@@ -501,15 +501,20 @@ def test_rows_of_an_unlogged_partition_arrive_though_their_transaction_has_trunc
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-@pytest.mark.parametrize("is_running", [False, True], ids=["before the check", "after the check"])
-def test_rows_of_an_unlogged_partition_arrive_though_a_later_truncation_is_rolled_back(cluster, upstream, is_running):
-    """That overwrites the numbers of the commands that made its files."""
+def miss_an_unlogged_row(cluster, upstream):
+    """Leaves the cluster down. The partition that has the row has changed its tablespace since."""
     upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
     upstream.sql(WITH_LOW, "ALTER TABLE low SET TABLESPACE cold", "CREATE TABLE other (id int PRIMARY KEY)")
     follow(cluster, upstream, "t", "other")
     cluster.kill()
     move = "ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"
     upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {move}", "DROP TABLESPACE cold")
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["before the check", "after the check"])
+def test_rows_of_an_unlogged_partition_arrive_though_a_later_truncation_is_rolled_back(cluster, upstream, is_running):
+    """That overwrites the numbers of the commands that made its files."""
+    miss_an_unlogged_row(cluster, upstream)
     with upstream.connect() as migration:
         migration.execute("BEGIN; TRUNCATE t" if is_running else "BEGIN; TRUNCATE t; ROLLBACK")
         cluster.start()
@@ -1084,12 +1089,7 @@ def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
 
 
 def test_a_table_lacks_no_unlogged_rows_while_a_later_truncation_is_open(cluster, upstream):
-    upstream.administer("SET allow_in_place_tablespaces = on", "CREATE TABLESPACE cold OWNER app LOCATION ''")
-    upstream.sql(WITH_LOW, "ALTER TABLE low SET TABLESPACE cold", "CREATE TABLE other (id int PRIMARY KEY)")
-    follow(cluster, upstream, "t", "other")
-    cluster.kill()
-    move = "ALTER TABLE low SET TABLESPACE pg_default; REINDEX TABLE low"
-    upstream.sql(f"TRUNCATE t; {UNLOGGED('INSERT INTO t VALUES (1)')}; {move}", "DROP TABLESPACE cold")
+    miss_an_unlogged_row(cluster, upstream)
     with upstream.connect() as migration:
         migration.execute("BEGIN; TRUNCATE t")
         cluster.start()

@@ -21,9 +21,12 @@ def links(document):
         yield (document.parent / file).resolve() if file else document, anchor
 
 
+def anchor_of(heading):
+    return re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
+
+
 def anchors(document):
-    headings = re.findall(r"^#+ (.*)", prose(document), re.MULTILINE)
-    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    return set(map(anchor_of, re.findall(r"^#+ (.*)", prose(document), re.MULTILINE)))
 
 
 @pytest.mark.parametrize("document", DOCUMENTS, ids=lambda document: str(document.relative_to(ROOT)))
@@ -56,6 +59,18 @@ def marked_tests():
 def test_the_known_issues_name_just_the_tests_that_are_expected_to_fail():
     listed = re.findall(r'\]\(\.\./(\S+) "(\w+)"\)', (ROOT / "docs/known-issues.md").read_text())
     assert {(ROOT / file, name) for file, name in listed} == set(marked_tests())
+
+
+def test_the_broken_promises_name_just_the_known_issues():
+    """A verdict quotes some words of an issue's row, or links its whole section."""
+    verdicts = " ".join(re.findall(r"\| \*\*broken:\*\* (.*) \|", (ROOT / "docs/promises.md").read_text()))
+    quotes, linked = re.findall(r'"(.*?)"', verdicts), re.findall(r"#([\w-]+)\)", verdicts)
+    text = (ROOT / "docs/known-issues.md").read_text()
+    assert not [quote for quote in quotes if quote not in text], "docs/promises.md quotes issues that are gone"
+    for heading, section in re.findall(r"^## (.*)\n((?:(?!## ).*\n)*)", text, re.MULTILINE):
+        issues = [] if anchor_of(heading) in linked else re.findall(r"^\| (.*?) \|", section, re.MULTILINE)[2:]
+        unquoted = [issue for issue in issues if not any(quote in issue for quote in quotes)]
+        assert not unquoted, "docs/promises.md must quote these in the verdicts of the promises that they break"
 
 
 def test_no_test_has_a_wider_excuse_than_the_mark_of_a_known_issue():

@@ -22,12 +22,6 @@ ENDLESS = "SELECT md5(n::text) FROM generate_series(1, 2000000000) n"
 
 
 @pytest.fixture
-def folder(tmp_path):
-    (tmp_path / "lake").mkdir()
-    return tmp_path / "lake"
-
-
-@pytest.fixture
 def cluster(launch, folder):
     return launch(external=folder)
 

@@ -243,14 +243,16 @@ def test_commits_stall_in_an_outage_and_resume_by_themselves(bucket, cluster, or
         check_that_commits_go_on(oracle)
 
 
+def restart_behind(relay, cluster, name):
+    cluster.stop(worker := cluster.node(name), signal.SIGTERM)
+    cluster.environment["AWS_ENDPOINT"] = relay.endpoint
+    cluster.revive(worker)
+
+
 @pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
 def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again(bucket, cluster, oracle):
     with Relay(bucket.port) as relay, midway(oracle):
-        worker = cluster.node("worker-1")
-        cluster.stop(worker, signal.SIGTERM)
-        cluster.environment["AWS_ENDPOINT"] = relay.endpoint
-        cluster.revive(worker)
-
+        restart_behind(relay, cluster, "worker-1")
         mended = threading.Event()
         relay.delay = lambda *_: mended.wait()
         in_background(check_that_commits_go_on, oracle).result(PATIENCE_S)
@@ -263,11 +265,7 @@ def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_aga
 @pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
 def test_so_is_a_worker_that_can_read_the_store_but_not_write_it(bucket, cluster, oracle):
     with Relay(bucket.port) as relay, midway(oracle):
-        worker = cluster.node("worker-1")
-        cluster.stop(worker, signal.SIGTERM)
-        cluster.environment["AWS_ENDPOINT"] = relay.endpoint
-        cluster.revive(worker)
-
+        restart_behind(relay, cluster, "worker-1")
         mended = threading.Event()
         relay.delay = lambda method, _: method == "PUT" and mended.wait()
         in_background(check_that_commits_go_on, oracle).result(PATIENCE_S)

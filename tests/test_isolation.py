@@ -8,7 +8,8 @@ import time
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, in_background, outcome, patiently
+from harness import PATIENCE_S, in_background, outcome
+from harness.answers import rows
 from harness.oracle import tags
 from harness.pipelines import pipeline
 
@@ -67,10 +68,6 @@ def test_a_serializable_string_reads_one_epoch(cluster):
 
 def test_control_a_serializable_block_reads_one_epoch(cluster):
     audit(cluster, "BEGIN; {}; COMMIT")
-
-
-def rows(cluster, query, worker=0):
-    return sorted(map(tuple, patiently(lambda: cluster.sql(query, worker=worker))), key=repr)
 
 
 def at_once(cluster, level, *statements):

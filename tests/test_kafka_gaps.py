@@ -133,9 +133,10 @@ def test_a_tombstone_that_was_compacted_away_leaves_no_row(cluster, tmp_path, po
         assert cluster.value("SELECT sum(n) FROM t") == 3
 
 
-def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, mock):
+def meet_another_history(cluster, mock, **options):
+    """While the cluster is down, the topic is made anew, and trimmed to just after the table's offset."""
     mock.hide_ids()
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t', **options)}")
     mock.send("t", [{"n": 1}] * 3)
     await_offsets(cluster, {"t/0": 2})
     cluster.kill()
@@ -144,6 +145,10 @@ def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, 
         mock.send("t", [{"n": 10}])
     mock.trim("t", 3)
     cluster.start()
+
+
+def test_a_table_notices_another_history_whose_first_messages_are_gone(cluster, mock):
+    meet_another_history(cluster, mock)
     await_stop(cluster, "topic_identity = 'name'")
     assert offsets(cluster) == {"t/0": 2}
 
@@ -221,16 +226,7 @@ def test_refreshes_while_messages_flow_double_none(cluster, mock):
 @known_issue("a restored topic goes unnoticed once the last message that was read is gone")
 def test_a_table_notices_a_topic_that_was_restored_and_trimmed_to_its_offset(cluster, mock):
     """The mock gives each topic a new id. Without ids, and known by its name, this one looks as a restored one does."""
-    mock.hide_ids()
-    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t', topic_identity='name')}")
-    mock.send("t", [{"n": 1}] * 3)
-    await_offsets(cluster, {"t/0": 2})
-    cluster.kill()
-    mock.delete("t")
-    for _ in range(6):
-        mock.send("t", [{"n": 10}])
-    mock.trim("t", 3)
-    cluster.start()
+    meet_another_history(cluster, mock, topic_identity="name")
     is_stopped = "SELECT state = 'stopped' FROM seamline.sources"
     until(lambda: offsets(cluster) == {"t/0": 5} or cluster.value(is_stopped), "the table has looked at its topic")
     with shows_bug():

@@ -20,7 +20,6 @@ from google.protobuf import (
 from google.type import date_pb2, timeofday_pb2
 
 from harness.kafka import await_offsets, await_state
-from harness.registry import Registry
 
 Field = descriptor_pb2.FieldDescriptorProto
 NOON = datetime(2026, 5, 1, 12, 0, 0, 5000, UTC)
@@ -41,12 +40,6 @@ SCALARS = {
 @pytest.fixture
 def cluster(launch):
     return launch(workers=2)
-
-
-@pytest.fixture
-def registry():
-    with Registry() as registry:
-        yield registry
 
 
 def message_type(package, fields, optional=()):

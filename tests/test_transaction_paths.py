@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness import Upstream, in_background, known_issue, outcome, patiently, shows_bug
+from harness.answers import rows, sqlstate
 from harness.oracle import tags
 
 BODY_BYTES = 2000
@@ -192,17 +193,6 @@ def test_a_new_table_does_not_inherit_the_counter_of_one_that_was_rolled_back(cl
 
 def test_control_a_new_table_begins_at_one(cluster):
     assert first_number_of_a_new_table(cluster) == 1
-
-
-def rows(cluster, query, worker=0):
-    return sorted(map(tuple, patiently(lambda: cluster.sql(query, worker=worker))), key=repr)
-
-
-def sqlstate(cluster, statement, worker=0):
-    try:
-        cluster.sql(statement, worker=worker)
-    except psycopg.Error as error:
-        return error.sqlstate or "08006"
 
 
 def fail_a_string(mock, launch, string):

@@ -8,19 +8,9 @@ import time
 import psycopg
 
 from harness import PATIENCE_S, in_background, outcome, patiently, until
+from harness.answers import rows, sqlstate
 from harness.bucket import Bucket, etcd
 from harness.relay import Relay
-
-
-def rows(cluster, query, worker=0):
-    return sorted(map(tuple, patiently(lambda: cluster.sql(query, worker=worker))), key=repr)
-
-
-def sqlstate(cluster, statement, worker=0):
-    try:
-        cluster.sql(statement, worker=worker)
-    except psycopg.Error as error:
-        return error.sqlstate or "08006"
 
 
 def within(seconds, condition):
