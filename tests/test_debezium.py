@@ -382,9 +382,10 @@ def test_an_array_that_debezium_leaves_out_is_not_taken_for_null(upstream, start
     "theirs, ours, value, settings",
     [
         ("int DEFAULT 7", "int", "NULL", WITHOUT_SCHEMAS),
+        ("bit(3)[]", "text[]", "'{101}'", WITHOUT_SCHEMAS),
         ("float8[]", "float8[]", large_array("random()"), WITHOUT_SCHEMAS | FLATTENED | {"headers": False}),
     ],
-    ids=["a default for NULL", "a flattened change of key"],
+    ids=["a default for NULL", "an array of bits", "a flattened change of key"],
 )
 def test_a_value_that_no_message_shows_to_be_false_is_not_served(
     upstream, start, cluster, theirs, ours, value, settings
