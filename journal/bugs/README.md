@@ -18,6 +18,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
 - [A Kafka sink that was created again deleted live rows for its readers](kafka-sink-deleted-live-rows.md)
+- [A Kafka sink took the topic of a live namesake in another schema](kafka-sink-took-a-namesakes-topic.md)
 - [A Kafka sink whose worker was cut off sent a tombstone for a live key](cut-off-kafka-sink-sent-a-tombstone.md)
 - [A Kafka sink's tombstone deleted a live row whose key was spelt otherwise](kafka-sink-keys-spelt-otherwise.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
@@ -41,6 +42,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `regclass` in a view was lost by a rename](regclass-in-a-view.md)
 - [A backfill evicted what the epochs needed from the disk cache](backfill-flushed-the-disk-cache.md)
 - [A backfill panicked on a table without a key that had just been given a column](unpadded-block-in-memory.md)
+- [A backfill that met many hung objects stopped all others](many-hung-objects-stopped-backfills.md)
 - [A backfill took up the scan positions of other flows after a view that it reads was replaced](positions-of-other-flows.md)
 - [A backlog that was applied at once ended where the next unseen partition had come](hold-ended-in-the-next-partition.md)
 - [A backup never ended if objects were replaced faster than it copied them](backup-outrun-by-writes.md)
@@ -52,6 +54,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block missed a revocation on its table's new schema](block-missed-its-tables-new-schema.md)
 - [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
@@ -166,6 +169,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A restored topic went unnoticed once compaction had removed the last message read](restored-topic-behind-compaction.md)
+- [A retention deleted a live row once slow clocks were set right](slow-clock-left-a-zone-behind.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
@@ -179,6 +183,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A serial number replaced a row](serial-replaced-a-row.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
+- [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
 - [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
@@ -220,8 +225,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A stranger was let in while the commit log was down](stranger-let-in-while-the-log-was-down.md)
 - [A stranger's overload could run through a table's own function](strangers-overload-in-a-tables-function.md)
 - [A stream that the network delayed fenced its successor](delayed-stream.md)
+- [A string sent to `/api/sql` was never run again](http-string-not-run-again.md)
 - [A string that failed had refreshed a followed table](failed-string-refreshed-a-followed-table.md)
 - [A string that failed had removed rows](failed-string-left-changes.md)
+- [A string that had waited for a namesake view was not run again](notices-kept-a-string-from-running-again.md)
 - [A subquery in a list after `IN` changed how the other items were compared](subqueries-in-lists.md)
 - [A subquery in an outer join's `WHEN` didn't guard one of the other side](subquery-as-a-guard-in-an-outer-join.md)
 - [A subscriber could not resume after a stopped table was refreshed](history-of-a-stopped-table.md)
@@ -245,6 +252,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A top N whose stored rows all went at once was never built again](top-n-refilled-and-never-rebuilt.md)
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
+- [A transaction that read any but the first table of a slot starved](pause-saw-one-table-of-a-slot.md)
 - [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
 - [A user with only `INSERT` could overwrite any row](insert-right-replaced-rows.md)
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
@@ -293,6 +301,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
+- [An empty select list hid an outer column named `?column?`](empty-select-hid-a-column.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An export misreported its outcome](export-outcomes.md)
@@ -303,9 +312,12 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
 - [An overload ran as the source's user after its owner had lost the right to create](overload-left-behind.md)
 - [An unlogged load passed for a truncation while another truncation was open](truncation-believed-without-evidence.md)
+- [An unrelated `ALTER TABLE` changed the verdict on Debezium's arrays](alter-changed-a-rejects-verdict.md)
 - [An upgrade kept an index that nothing read](an-upgrade-kept-an-unread-index.md)
+- [An upgrade opened a role's earlier changes to its members](upgrade-opened-a-roles-history.md)
 - [Another `start_at` doubled the rows of an attached table without a key](kafka-start-doubled-rows.md)
 - [Another client's write to a sink's table stayed for twenty times as long as a scan takes](others-writes-waited-for-an-audit.md)
+- [Another producer's `null` before a tab became JSON's null](tab-made-a-null-jsons.md)
 - [Another program's logical message was held in memory](logical-message-in-memory.md)
 - [Another user of a database could have code run as a source's or a sink's user](search-path-upstream.md)
 - [Anyone who could create a view could read any table in `public`](view-read-what-its-owner-could-not.md)
