@@ -104,3 +104,18 @@ A fourth model, which had written none of them, reviewed the changes up to `a85a
 | `scenarios/shedding` | It looks after each epoch or so of the half hour, so a view that flaps fails it. |
 
 Still weaker: no test compares two equal views' progress; the seeds from 6,500,000 skip the check of recoveries' causes; and the 37 seeds that once failed prove nothing about their bugs.
+
+## From `c3fd426b` to `dfd7ec73`
+
+A model that had written none of these changes reviewed them, by reading. All others are as strict, and each mark that went left its assertion and its limit.
+
+| tests | verdict |
+| --- | --- |
+| `scenarios/membership`: a leader that can't write to the log | **Weaker,** with the product. It now needs a failed or overdue request to give way in 5 s. Without one, it has 23 s. |
+| `test_registry`: a known schema while the registry is down | **Deleted,** as such a table is now `down`. |
+| `test_avro`: a table waits for its registry | It first waits until the table is `running`. The same assertions. |
+| `scenarios/failures`: a `DROP` without room | **Narrower,** with the product: the store's error must name a full disk. |
+| `scenarios/admission`: a view that takes the store's room | Its view now grows as the room shrinks. The same verdict is demanded. |
+| `test_debezium`: an array of bits | It was removed as fixed, which it is only with schemas. Put back without them, as a known issue. |
+| `test_sinks`: a parent's key under a cascade | It has lost its mark, but lets the sink be `down` for a moment. |
+| `test_tutorial`: the README's length | The known issues no longer count, but each line has a limit. |

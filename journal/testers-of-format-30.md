@@ -25,6 +25,9 @@ The tester of the operator's tools also ran the outside check, with 297,377 call
 
 Recovery missed its 60 s twice in one run, while the machine was starved. That seed passed on calmer cores.
 
+Another tester went through all rows again at `dfd7ec73`: 54 with recorders of its own, and the rest with the outside check (30 faults), chaos (36) and 210 of the suite's tests.
+It refuted no row that a known issue didn't break already. The load average was 90 to 150 on 16 cores, so it left the five seconds undecided.
+
 ## Of the fixes
 
 | fixes to | finds | worst | not covered |
