@@ -67,3 +67,29 @@ def test_a_table_that_is_created_anew_with_a_new_password_leaves_no_second_slot(
     upstream.set_password("new")
     cluster.sql("DROP TABLE t", f"CREATE TABLE t {upstream.source('t')}")
     until(lambda: old not in upstream.sql(slots), "the old slot is gone")
+
+
+def test_a_copy_that_a_truncation_has_ended_is_not_held_against_the_next(stack, launch, tmp_path):
+    cluster, upstream = launch(workers=1), stack.enter_context(Upstream())
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
+    relay, cuts, is_truncated = stack.enter_context(Relay(upstream.port)), [], threading.Event()
+
+    def cut_seven_copies_and_truncate(connection, data, _is_request):
+        if b"IN ACCESS SHARE MODE" in data and len(cuts) == 7 and not is_truncated.is_set():
+            is_truncated.set()
+            # The connections that were cut may still have their locks.
+            upstream.sql("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 't'::regclass")
+            upstream.sql("TRUNCATE t; INSERT INTO t VALUES (2, 2)")
+        if is_cut := b"SELECT tableoid" in data and len(cuts) < 7:
+            cuts.append(connection.client.shutdown(socket.SHUT_RDWR))
+        return is_cut
+
+    relay.drops = cut_seven_copies_and_truncate
+    url = upstream.url.replace(f"127.0.0.1:{upstream.port}", relay.address)
+    cluster.sql(f"CREATE TABLE t {upstream.source('t', url=url)}")
+    assert cluster.sql("SELECT * FROM t") == [(2, 2)]
+    cluster.kill()
+    cluster.environment |= wrong_clock(tmp_path, 3700)
+    cluster.start()
+    upstream.sql("ALTER TABLE t ALTER n TYPE bigint", "INSERT INTO t VALUES (3, 3)")
+    agree(cluster, upstream, "SELECT * FROM t")

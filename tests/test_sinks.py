@@ -8,7 +8,8 @@ import time
 import psycopg
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, refused, shows_bug, until
+from harness import Upstream, in_background, known_issue, patiently, refused, shows_bug, team, until
+from harness.cluster import seamline
 from harness.following import catch_up
 from harness.producer import churn, recover
 from harness.relay import Relay
@@ -691,6 +692,30 @@ def test_a_sink_goes_on_with_a_new_password(small, receiver):
         small.sql("ALTER SINK report SET (password = 'wrong')")
     small.sql("ALTER SINK report SET (password = 'new')", "INSERT INTO t VALUES (2)")
     await_equal(small, receiver, "report", "t")
+
+
+@pytest.mark.parametrize("option", ["allow_conversion = 'id'", f"password = '{Upstream.PASSWORD}'"])
+def test_an_altered_sink_keeps_its_owner_and_its_comment(launch, receiver, monkeypatch, option):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster = team.set_up(launch(workers=1), team.TABLES, f"CREATE USER adm PASSWORD '{team.PASSWORD}' ROLE admin")
+    with team.log_in(cluster, "adm") as creator:
+        creator.execute(sink(receiver, "report", "pay"))
+    cluster.sql("REASSIGN OWNED BY adm TO bob", "COMMENT ON SINK report IS 'for finance'")
+    await_down(cluster, "permission denied")
+    cluster.sql("INSERT INTO pay VALUES (2, 'later')", f"ALTER SINK report SET ({option})")
+    assert cluster.sql("SELECT description FROM pg_description") == [("for finance",)]
+    await_down(cluster, "permission denied")
+    assert not receiver.sql("SELECT * FROM report WHERE id = 2")
+
+
+def test_a_copy_of_the_cluster_does_not_try_a_password_on_the_originals_receiver(launch, receiver, tmp_path):
+    original = launch(workers=1)
+    original.sql("CREATE TABLE t (id int)", sink(receiver, "report", "t"))
+    seamline("backup", "--dir", original.folder, "--to", tmp_path / "backup", check=True)
+    seamline("restore", "--from", tmp_path / "backup", "--store", tmp_path / "store", check=True)
+    copy = launch(store=tmp_path / "store", workers=1)
+    with refused("55000", "a copy of"):
+        copy.sql("ALTER SINK report SET (password = 'wrong')")
 
 
 def test_a_sink_whose_key_has_become_ambiguous_goes_on_once_it_is_named(small, receiver):

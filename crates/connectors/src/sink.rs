@@ -17,6 +17,7 @@ use seamline_core::{Position, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::job::{DOWN, Job, offsets};
+use crate::vault::Vault;
 
 /// For how long a destination can be away, and still be sent only what it has missed.
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -36,6 +37,14 @@ pub trait Destination {
     async fn advance(&mut self, snapshot: &Arc<dyn Snapshot>, sink: &Arc<Relation>) -> Result<bool>;
 }
 
+/// Fails if a sink is another cluster's, whose destination this one must never connect to.
+pub async fn check_own(sink: &Sink, vault: &Vault) -> Result<()> {
+    if sink.owner == vault.owner().await? {
+        return Ok(());
+    }
+    Err(SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew"))
+}
+
 /// Sends commit after commit over one connection, until that fails or the sink is dropped.
 pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
     job: &Job,
@@ -45,11 +54,7 @@ pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
 ) -> Result<()> {
     let snapshot = job.source_writer.snapshot().await?;
     let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
-    if sink.sink.as_deref().expect("a sink").owner != job.vault.owner().await? {
-        return Err(
-            SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew")
-        );
-    }
+    check_own(sink.sink.as_deref().expect("a sink"), &job.vault).await?;
     let mut stored = StoredTrouble::load(job, id, snapshot).await?;
     job.report_lag(id, None, None);
     let work = async {

@@ -129,11 +129,27 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     // Nothing more is admitted until this is committed, so the other tables never move on without one that is read.
     for Misfit(table, remedy) in misfits {
         match remedy {
-            Remedy::Suspend(state) => job.suspend(table, state).await?,
+            Remedy::Suspend(state) => {
+                forget_ended_copies(job, table).await?;
+                job.suspend(table, state).await?
+            }
             Remedy::Relink(link) => job.set_settings(table, plain(&*link), link.types()).await?,
         }
     }
     Ok(())
+}
+
+/// Has a table that is ready count its next copy as the first. One that has met a truncation keeps its count when it ends, as only
+/// the log shows later that the table wasn't just rewritten.
+async fn forget_ended_copies(job: &Job, table: RelationId) -> Result<()> {
+    let relation = job.source_writer.snapshot().await?.catalog().get(table).filter(|it| it.is_ready()).cloned();
+    let Some(source) = relation.as_ref().and_then(|it| it.source.as_ref()) else { return Ok(()) };
+    let mut link: Link = job.vault.open(&source.settings)?;
+    if link.unfinished_copies == 0 {
+        return Ok(());
+    }
+    (link.unfinished_copies, link.down_since) = (0, None);
+    job.set_settings(table, plain(&link), link.types()).await
 }
 
 /// How to reach a slot's database. A slot that is only left to be dropped gets no new password, and so goes by its successor's.

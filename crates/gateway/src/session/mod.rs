@@ -407,11 +407,12 @@ impl Session {
                     .await?;
                 self.run_or_hold(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
             }
-            Statement::SetSinkPassword { drop: drop_old, mut relation, password } => {
+            Statement::SetSinkPassword { commands, mut relation, password } => {
                 drop(snapshot);
                 let sink = relation.sink.as_mut().expect("bound as one");
                 interrupt.guard(seamline_connectors::set_sink_password(sink, password, &self.vault)).await?;
-                let command = Command::Together(vec![*drop_old, Command::Create { relation, if_not_exists: false }]);
+                let ([drop_old, inherit], create) = (*commands, Command::Create { relation, if_not_exists: false });
+                let command = Command::Together(vec![drop_old, create, inherit]);
                 self.run_or_hold(command.bound(binding), interrupt).await?;
             }
             Statement::CreateTableAs(table, query) => {

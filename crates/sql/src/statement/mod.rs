@@ -88,8 +88,8 @@ pub enum Statement {
     CreateSink(Relation, Vec<(String, Secret)>),
     /// Replace a sink by one with another password.
     SetSinkPassword {
-        /// Drops the old one.
-        drop: Box<Command>,
+        /// The one that drops the old sink, and the one that gives its owner and its comments to the new.
+        commands: Box<[Command; 2]>,
         /// The new one, as yet with the old one's settings.
         relation: Relation,
         /// It is unchecked.

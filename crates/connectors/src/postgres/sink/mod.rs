@@ -31,7 +31,7 @@ use super::TIMEOUT;
 use super::connection::{Connection, Purpose, for_client, within};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
-use crate::sink::{Destination, changes_since, input, session};
+use crate::sink::{Destination, changes_since, check_own, input, session};
 use crate::vault::Vault;
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +71,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
 
 /// Gives a sink another password. It logs in first, so that a wrong one is refused.
 pub async fn set_password(sink: &mut Sink, Secret(password): Secret, vault: &Vault) -> Result<()> {
+    check_own(sink, vault).await?;
     let mut settings: Settings = vault.open(&sink.settings)?;
     settings.database.password = password;
     within(TIMEOUT, Connection::open(&settings.database, Purpose::Sql)).await.map_err(for_client)?;

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     TableConstraint,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::access::{AccessChange, Named, RoleName, Securable};
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{is_temporary, qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, SystemColumns};
@@ -404,7 +405,8 @@ impl<'a> Binder<'a> {
 
     /// Replaces a sink by one with other options. Its settings stay, so it goes on from the position that its receiver records.
     pub(in crate::bind) fn alter_sink(&self, name: &ObjectName, options: &[(String, Secret)]) -> Result<Statement> {
-        let (mut relation, mut password) = (Relation::clone(self.existing(name)?.1), None);
+        let (id, old) = self.existing(name)?;
+        let (mut relation, mut password) = (Relation::clone(old), None);
         for (option, Secret(value)) in options {
             let Some(sink) = &mut relation.sink else {
                 return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a sink", relation.name)));
@@ -426,12 +428,26 @@ impl<'a> Binder<'a> {
         }
         let names = vec![relation.name.clone()];
         let drop = Command::Drop { names, noun: Noun::Sink, if_exists: false, cascade: false };
+        let inherit = self.inheritance(id, old);
         Ok(match password {
-            Some(password) => Statement::SetSinkPassword { drop: drop.into(), relation, password },
+            Some(password) => Statement::SetSinkPassword { commands: Box::new([drop, inherit]), relation, password },
             None => {
-                Statement::Command(Command::Together(vec![drop, Command::Create { relation, if_not_exists: false }]))
+                let create = Command::Create { relation, if_not_exists: false };
+                Statement::Command(Command::Together(vec![drop, create, inherit]))
             }
         })
+    }
+
+    /// The command that gives the owner and the comments of an `old` relation to the one that has taken its name.
+    fn inheritance(&self, id: RelationId, old: &Relation) -> Command {
+        let (catalog, object, on) = (self.context.catalog, Securable::Relation(id), Named::Relation(old.name.clone()));
+        let owner = AccessChange::Owner(on.clone(), RoleName::Written(catalog.acl(&object).owner.to_string()));
+        let comments = catalog.comments_on(&object).map(|((_, column), text)| Command::Comment {
+            on: on.clone(),
+            column: column.map(|index| old.columns[index].name.clone()),
+            text: Some(text.to_string()),
+        });
+        Command::Together(comments.chain([Command::Access(owner)]).collect())
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
