@@ -1,6 +1,7 @@
 """A Kafka sink that is created again takes its topic over as it is, and no reader loses a live row."""
 
 import pytest
+from confluent_kafka import Producer
 
 from harness import patiently, refused, until
 from harness.clocks import wrong_clock
@@ -148,3 +149,22 @@ def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema_of_ano
     stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
     with refused("22023", 'a sink named "prod.s"'):
         other.sql(sink(mock, "t", name="staging.s"))
+
+
+def test_a_sink_knows_its_messages_in_batches_that_were_compressed_anew(stack, mock, launch):
+    """A mirror does that, and so does a topic with its own `compression.type`."""
+    cluster = launch(workers=1)
+    mock.create("out", 1)
+    mock.create("mirror", 1)
+    rows = "SELECT n, repeat('terms ', 1000) FROM generate_series(1, 100) n"
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, note text)", f"INSERT INTO t {rows}", sink(mock, "t"))
+    topic = stack.enter_context(Readback(mock, "out"))
+    topic.await_rows(cluster.sql("SELECT * FROM t"))
+    producer = Producer(mock.settings | {"compression.type": "zstd", "linger.ms": 10_000})
+    producer.list_topics("mirror", timeout=30)
+    for message in (it.raw for it in topic.messages):
+        producer.produce("mirror", message.value(), message.key(), headers=message.headers())
+    assert not producer.flush(30)
+    cluster.sql("DROP SINK s", f"CREATE SINK s FROM t {mock.source('mirror', primary_key='id')}")
+    cluster.sql("DELETE FROM t WHERE id > 1")
+    stack.enter_context(Readback(mock, "mirror")).await_rows(cluster.sql("SELECT * FROM t"))

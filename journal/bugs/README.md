@@ -14,6 +14,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
 - [A Kafka message with a byte-order mark was rejected](kafka-byte-order-mark.md)
 - [A Kafka sink couldn't be created again after its schema's rename](kafka-sink-in-a-renamed-schema.md)
+- [A Kafka sink didn't know its own messages in a batch that compressed well](kafka-sink-blind-in-packed-batches.md)
 - [A Kafka sink never sent again what its topic had lost](kafka-sink-missed-lost-messages.md)
 - [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)

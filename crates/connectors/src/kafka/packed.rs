@@ -11,11 +11,12 @@ use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
 use std::sync::LazyLock;
 
 use flate2::bufread::{GzDecoder, ZlibDecoder};
-use rdkafka::message::{BorrowedMessage, OwnedMessage};
+use rdkafka::message::{BorrowedMessage, Header, OwnedMessage};
 use rdkafka::{Message as _, Timestamp};
 
 use super::message::Mark;
 use super::share::max_message_bytes;
+use super::sink::settings::WRITER_HEADERS;
 
 const MAX_RATIO: usize = 32;
 const MAX_WHOLE_BYTES: usize = 1 << 20;
@@ -138,6 +139,7 @@ impl Packed {
             let ([key, value], time) = ([key, value].map(|part| part.map(Vec::from)), Timestamp::CreateTime(time));
             // The rest of the body is its headers.
             let headers = (0..body.len()).map(|at| Mark::of_header(&body[at..])).max().and_then(Mark::to_headers);
+            let headers = sinks_headers(body).fold(headers, |all, it| Some(all.unwrap_or_default().insert(it)));
             let message = OwnedMessage::new(value, key, String::new(), time, self.partition, offset as i64, headers);
             return Ok(Some(Unpacked::Message(message)));
         }
@@ -173,6 +175,20 @@ impl<'a> Records<'a> {
         let (_attributes, time_delta) = (byte(&mut self.rest)?, varint(&mut self.rest)?);
         Ok(Some(Head { time_delta, offset_delta: varint(&mut self.rest)?.try_into().map_err(io::Error::other)? }))
     }
+}
+
+/// Those of a record's `headers` that say which sink wrote it.
+fn sinks_headers(headers: &[u8]) -> impl Iterator<Item = Header<'_, &[u8]>> {
+    WRITER_HEADERS.into_iter().filter_map(move |name| {
+        let mut rest = headers;
+        for _ in 0..varint(&mut rest).ok()? {
+            let (key, value) = (nullable_bytes(&mut rest).ok()?, nullable_bytes(&mut rest).ok()?);
+            if key == Some(name.to_bytes()) {
+                return Some(Header { key: name.to_str().ok()?, value });
+            }
+        }
+        None
+    })
 }
 
 fn nullable_bytes<'a>(body: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {

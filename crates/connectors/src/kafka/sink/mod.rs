@@ -17,7 +17,7 @@ mod partitions;
 mod producer;
 mod round;
 mod sender;
-mod settings;
+pub(super) mod settings;
 pub(super) mod topic;
 
 use std::sync::{Arc, mpsc};

@@ -123,7 +123,7 @@ impl Producer {
         let properties = [
             ("enable.idempotence", "true"),
             ("allow.auto.create.topics", "false"),
-            // The only codec whose batches are never `Packed` when they are read back, which would hide their headers.
+            // The only codec whose batches are never `Packed` when they are read back.
             ("compression.type", "snappy"),
             // The topic's own limit decides.
             ("message.max.bytes", "1000000000"),

@@ -14,6 +14,8 @@ pub const EPOCH_HEADER: &CStr = c"seamline-epoch";
 pub const SINK_HEADER: &CStr = c"seamline-sink";
 /// The header that has a [`cluster_tag`].
 pub const CLUSTER_HEADER: &CStr = c"seamline-cluster";
+/// Those that say who wrote a message.
+pub const WRITER_HEADERS: [&CStr; 2] = [SINK_HEADER, CLUSTER_HEADER];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SinkSettings {

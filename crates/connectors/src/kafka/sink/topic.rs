@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::KafkaError;
-use rdkafka::message::BorrowedMessage;
+use rdkafka::message::{BorrowedMessage, Headers};
 use rdkafka::{Message, Offset};
 use seamline_core::{Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{Checkpoint, Digests, digest};
-use super::settings::{CLUSTER_HEADER, SINK_HEADER};
+use super::settings::WRITER_HEADERS;
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
 use crate::kafka::native::{header_of, is_marker};
@@ -35,9 +35,9 @@ pub struct Found<'a> {
     pub timestamp_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
-    /// Its [`SINK_HEADER`].
+    /// Its [`SINK_HEADER`](super::settings::SINK_HEADER).
     pub signature: Option<&'a [u8]>,
-    /// Its [`CLUSTER_HEADER`].
+    /// Its [`CLUSTER_HEADER`](super::settings::CLUSTER_HEADER).
     pub cluster: Option<&'a [u8]>,
 }
 
@@ -199,13 +199,18 @@ impl Reached {
     ) -> Result<()> {
         let partition = message.partition();
         let Some(mut packed) = Packed::behind(message) else {
-            let headers = [SINK_HEADER, CLUSTER_HEADER].map(|name| header_of(message, name));
+            let headers = WRITER_HEADERS.map(|name| header_of(message, name));
             return visit(self.pass(Found::new(message, headers)));
         };
         let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
             match next {
-                Unpacked::Message(message) => visit(self.pass(Found::new(&message, [None; 2])))?,
+                Unpacked::Message(message) => {
+                    let all = || message.headers().into_iter().flat_map(Headers::iter);
+                    let headers =
+                        WRITER_HEADERS.map(|name| all().find(|it| it.key.as_bytes() == name.to_bytes())?.value);
+                    visit(self.pass(Found::new(&message, headers)))?
+                }
                 Unpacked::TooLarge { .. } if skips_large => {}
                 Unpacked::TooLarge { .. } => return Err(unreadable("a message is too large".into())),
             }
