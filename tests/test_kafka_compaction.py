@@ -372,6 +372,18 @@ def test_another_producer_of_events_may_leave_out_an_array_that_is_null(topic, c
     assert cluster.sql("SELECT * FROM t") == [(1, None)]
 
 
+@known_issue("a table counts as following only from its first event, so one that comes in an outage is taken for old")
+def test_an_array_that_debezium_leaves_out_is_rejected_in_a_first_event_that_comes_in_an_outage(topic, cluster):
+    topic.create()
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, ds int[]) {topic.source('t', format='debezium-json')}")
+    cluster.kill()
+    topic.send_each(Debezium().at(1, int(1000 * time.time()) + 1 - NOON_MS).insert(id=1))
+    cluster.start()
+    await_offsets(cluster, {"t/0": 0})
+    with shows_bug():
+        assert cluster.value("SELECT count(*) FROM t_rejected") == 1
+
+
 def test_an_array_that_debezium_leaves_out_is_rejected_whatever_restarts_the_reader(topic, cluster):
     def insert(id):
         topic.send_each(Debezium().at(id, int(1000 * time.time()) + 1 - NOON_MS).insert(id=id))
