@@ -101,3 +101,23 @@ def test_many_files_that_hang_under_backfills_stop_no_other_view(launch):
     with shows_bug():
         until(creating.done, "it is built")
     creating.result()
+
+
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
+@known_issue("a read that has hung once goes on waiting behind those that hang for good")
+def test_a_backfill_goes_on_once_its_own_objects_no_longer_hang(stack, launch):
+    bucket, large = stack.enter_context(Bucket()), {"sound": set(), "cold": set()}
+    cluster = launch(workers=1, threads=2, barrier_interval="250ms", **bucket.flags())
+    for table, rows in ("sound", 200_000), ("cold", 3_000_000):
+        bucket.drops = lambda _, data, __, paths=large[table]: paths.update(LARGE_PUT.findall(data[:2000]))
+        fill(cluster, table, rows)
+    cluster.kill()
+    cluster.wipe_node_folders()
+    hung = large["sound"] | large["cold"]
+    bucket.drops = lambda _, data, __: data.startswith(b"GET /") and data.split()[1] in hung
+    creating = build_beside_stuck_views(cluster, 3)
+    time.sleep(20)  # Its reads are judged to hang.
+    hung -= large["sound"]
+    with shows_bug():
+        until(creating.done, "it is built")
+    creating.result()
