@@ -61,6 +61,48 @@ def test_others_may_change_the_rows_that_a_string_has_not_read(cluster):
         assert isinstance(told, list), (read, told)
 
 
+@pytest.mark.parametrize("own", ["UPDATE q SET n = 5 WHERE k = 2", "INSERT INTO q VALUES (0, 0)"])
+def test_a_read_of_a_view_is_checked_after_the_string_has_changed_its_table(cluster, own):
+    statements = ["SELECT * FROM waiting WHERE k < 2", own, "SELECT * FROM waiting WHERE k = 7"]
+    statements += ["INSERT INTO archive VALUES (1)"]
+    cluster.sql(TABLES.format("PRIMARY KEY"))
+    assert isinstance(run(cluster, statements, "DELETE FROM q WHERE k = 2"), list)
+    cluster.sql(TABLES.format("PRIMARY KEY"))
+    assert run(cluster, statements, "DELETE FROM q WHERE k = 1 AND NOT EXISTS (SELECT FROM archive)") == "40000"
+
+
+@known_issue("such reads are checked only by a commit that changes their tables")
+@pytest.mark.parametrize(
+    "start",
+    [
+        "SELECT * FROM waiting; DROP MATERIALIZED VIEW waiting; INSERT INTO archive VALUES (0)",
+        "TRUNCATE q; SELECT * FROM q; INSERT INTO archive VALUES (0)",
+    ],
+    ids=["dropped", "truncated"],
+)
+def test_a_read_of_what_the_string_has_dropped_or_truncated_allows_no_write_skew(cluster, start):
+    cluster.sql(TABLES.format("PRIMARY KEY"))
+    statements = [*start.split("; "), "SELECT * FROM done WHERE count < 0", "INSERT INTO archive VALUES (1)"]
+    told = run(cluster, statements, "INSERT INTO q SELECT 9, 9 WHERE NOT EXISTS (SELECT FROM archive WHERE k = 1)")
+    with shows_bug():
+        assert told == "40000"
+
+
+@pytest.mark.parametrize("own", ["INSERT INTO p VALUES (2, 2, 2)", "ALTER TABLE p ALTER m TYPE bigint"])
+def test_a_read_by_a_keys_prefix_conflicts_only_with_its_own_rows(cluster, own):
+    for read in "t = 1", "t = 1 AND k > 0", "t = 1 AND n > 0", "t = 1 AND n = 1", "t IN (1, 3)", "t < 2":
+        cluster.sql(
+            "DROP TABLE IF EXISTS p, log CASCADE",
+            "CREATE TABLE p (t int, k int, n int, m int, PRIMARY KEY (t, k)); CREATE TABLE log (n int)",
+            "INSERT INTO p VALUES (1, 1, 1), (1, 3, 3); CREATE MATERIALIZED VIEW v AS SELECT t, k FROM p",
+            "CREATE MATERIALIZED VIEW logged AS SELECT n FROM log",
+        )
+        statements = [f"SELECT * FROM p WHERE {read}", own, "INSERT INTO log VALUES (0)"]
+        statements += ["SELECT * FROM logged", "INSERT INTO log VALUES (1)"]
+        assert isinstance(run(cluster, statements, "INSERT INTO p VALUES (99, 99, 99)"), list), read
+        assert run(cluster, statements, "INSERT INTO p VALUES (1, 9, 1)") == "40000", read
+
+
 def test_a_string_keeps_reads_that_are_too_large_to_hold(launch):
     cluster = launch(workers=1, memory="128MiB")
     cluster.sql("CREATE TABLE q (k int PRIMARY KEY, body text)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM q")

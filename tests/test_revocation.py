@@ -326,6 +326,23 @@ def test_a_new_member_gets_no_earlier_changes_by_setting_its_role(cluster, role)
         first_epoch(ana, f"pay SINCE {before}")
 
 
+@pytest.mark.parametrize("has_joined_late", [False, True])
+def test_a_member_resumes_after_its_right_has_moved_to_another_role(cluster, has_joined_late):
+    cluster.sql("CREATE ROLE old_team; CREATE ROLE new_team; GRANT SELECT ON pay TO old_team, bob")
+    cluster.sql("ALTER USER ana NOINHERIT", "FLUSH" if has_joined_late else "GRANT old_team TO ana")
+    first = first_epoch(team.log_in(cluster, "bob"), "pay")
+    cluster.sql("CREATE TABLE later (n int)", "GRANT old_team TO ana")
+    (ana := team.log_in(cluster, "ana")).execute("SET ROLE old_team")
+    before = first_epoch(ana, "pay")
+    cluster.sql("DELETE FROM pay", "GRANT SELECT ON pay TO new_team", "GRANT new_team TO ana")
+    cluster.sql("REVOKE old_team FROM ana")
+    (ana := team.log_in(cluster, "ana")).execute("SET ROLE new_team")
+    first_epoch(ana, f"pay SINCE {before}")
+    if has_joined_late:
+        with refused("72000", "without SINCE"):
+            first_epoch(ana, f"pay SINCE {first}")
+
+
 @pytest.mark.parametrize("remedy", ["GRANT SELECT ON pay TO ana", "{}"], ids=["granted", "replaced"])
 def test_a_view_gives_no_changes_of_the_time_when_its_owner_lacked_the_right(cluster, remedy):
     cluster.sql("GRANT SELECT ON pay TO ana")

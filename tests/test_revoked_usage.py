@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import team
+from harness import known_issue, outcome, shows_bug, team
 
 
 @pytest.fixture
@@ -60,3 +60,14 @@ def test_a_block_needs_the_schema_that_its_table_has_moved_to(schemas, drop):
     cluster.sql("REVOKE USAGE ON SCHEMA next FROM ana", drop)
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         block.execute("SELECT * FROM live.m")
+
+
+@known_issue("nothing records which schemas a table has passed through")
+@pytest.mark.parametrize("then", ["DROP TABLE next.m", "ALTER TABLE next.m SET SCHEMA public"])
+def test_a_revocation_holds_for_a_moved_table_that_leaves_that_schema_too(schemas, then):
+    cluster, block = schemas
+    cluster.sql("GRANT USAGE ON SCHEMA next TO ana; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
+    cluster.sql("REVOKE USAGE ON SCHEMA next FROM ana", then)
+    told = outcome(block, "SELECT * FROM live.m").sqlstate
+    with shows_bug():
+        assert told == "42501"

@@ -24,8 +24,10 @@ pub(crate) fn note(catalog: &Catalog, definitions: &[Definition], epoch: Epoch) 
     let note = |pair @ &(name, id): &(&str, _)| {
         let first_in = |catalog: &Catalog| catalog.readable_from(id, &Principal::Named(name.into()));
         // One that has been going by its role's note needs its own, once it reads in another way.
-        let first =
-            if then.contains(pair) { first_in(catalog).filter(|&it| Some(it) > first_in(&after))? } else { epoch };
+        let first = match then.contains(pair) {
+            true => Some(first_in(catalog)).filter(|&it| it != first_in(&after))?.unwrap_or(Epoch(0)),
+            false => epoch,
+        };
         (!is_admin(name)).then(|| Definition::NoteReader(id, name.into(), first))
     };
     now.iter().filter_map(note).collect()

@@ -393,7 +393,7 @@ impl Catalog {
         // Where a member doesn't inherit the right, format 29 has noted only its role.
         let may_read = |role: &&Principal| crate::rights::Rights::of(self, (*role).clone()).may_select(id);
         let roles = self.roles_of(user, false);
-        noted(user).max(roles.iter().filter(may_read).map(noted).min().flatten().filter(|_| !may_read(&user)))
+        noted(user).or_else(|| roles.iter().filter(may_read).map(noted).min().flatten().filter(|_| !may_read(&user)))
     }
 
     /// The counter of a table's serial columns.

@@ -19,7 +19,7 @@ use super::read_set::digest;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
     AnyCommit,
-    /// Those that change its table. It is of a whole table, and stands in for the reads of a view that the string has changed.
+    /// Those that change its table. It is of a whole table, such as one beneath a view that the string has read and changed.
     ChangeOfTable,
 }
 
@@ -50,7 +50,9 @@ impl EarlierReads {
     }
 
     /// Replaces the reads of each view that the string changes, or changes anything beneath, by reads of that view's tables.
-    pub fn reduce_to_tables(&mut self, catalog: &Catalog, is_changed: impl Fn(RelationId) -> bool) {
+    /// Returns the replaced ones.
+    pub fn reduce_to_tables(&mut self, catalog: &Catalog, is_changed: impl Fn(RelationId) -> bool) -> Vec<Seen> {
+        let mut replaced = Vec::new();
         let is_view = |id| catalog.get(id).is_some_and(|it| it.view().is_some());
         let is_outdated = |id| is_view(id) && catalog.with_all_upstream(id).into_iter().any(&is_changed);
         for ((view, _), (reads, _)) in Vec::from_iter(self.0.extract_if(.., |&(id, _), _| is_outdated(id))) {
@@ -61,7 +63,9 @@ impl EarlierReads {
                     self.add(unchanged_since(epoch, id, table), Scope::ChangeOfTable, catalog);
                 }
             }
+            replaced.extend(reads);
         }
+        replaced
     }
 
     /// Takes out the reads of the relations that the string changes.

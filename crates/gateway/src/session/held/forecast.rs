@@ -2,14 +2,21 @@
 //!
 //! Others may write at the same commit, so the tables after it don't show which rows the string knows of. Its overlay from just before
 //! does. If both give the same rows, a read counts as made after the commit. Otherwise it fails every later check.
+//!
+//! A view has no overlay. Its reads are repeated after the commit, so one that the string has changed hides what others did to its
+//! rows at that commit. Only a later change of the view's tables checks for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seamline_core::catalog::Noun;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
+use futures::{TryStreamExt, stream};
+use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::write::Seen;
-use seamline_core::{Catalog, RelationId, Result};
+use seamline_core::expr::{Expr, Pin, Selection};
+use seamline_core::write::{Digest, Seen};
+use seamline_core::{Catalog, Changes, RelationId, Result};
 use seamline_sql::Claim;
 
 use super::bulk::Bulk;
@@ -80,7 +87,7 @@ impl Forecast {
     pub(super) async fn renew(self, mut earlier: EarlierReads, after: Arc<dyn Snapshot>) -> EarlierReads {
         let (before, draft) = (self.overlay.commit.catalog(), &self.overlay.catalog);
         let is_changed = |id| self.changed.contains(&id);
-        earlier.reduce_to_tables(before, is_changed);
+        let of_views = earlier.reduce_to_tables(before, is_changed);
         let own = self.own.iter().map(|&id| (id, Scope::ChangeOfTable, Vec::new()));
         let mut bytes_left = Claim::max_bytes();
         for (drafted, scope, reads) in earlier.take(is_changed).into_iter().chain(own) {
@@ -89,7 +96,7 @@ impl Forecast {
             let Some(id) = old.map(|_| drafted).or_else(|| Some(after.catalog().find(&new.name)?.0)) else { continue };
             let (whole, mut renewed) = (unchanged_since(self.overlay.epoch(), id, new), None);
             if after.catalog().get(id).is_some_and(|it| it.columns == new.columns) {
-                if let Some(old) = old.filter(|old| new.columns.starts_with(&old.columns))
+                if let Some(old) = old.filter(|old| reads.iter().all(|it| selects_alike(&it.read.selection, old, new)))
                     && !reads.is_empty()
                     && reads.iter().all(|it| it.digest.is_some())
                 {
@@ -111,6 +118,13 @@ impl Forecast {
             let catalog = if old.is_some() { draft } else { after.catalog() };
             renewed.unwrap_or(vec![whole]).into_iter().for_each(|seen| earlier.add(seen, scope, catalog));
         }
+        for Seen { read, digest: old, .. } in of_views {
+            let [then, now] = [before, after.catalog()].map(|it| it.get(read.relation).map(|view| &view.columns));
+            if then == now {
+                let digest = if old.is_some() { digest(&*after, &read, &mut bytes_left).await } else { None };
+                earlier.add(Seen { read, epoch: after.epoch(), digest }, Scope::AnyCommit, after.catalog());
+            }
+        }
         earlier
     }
 
@@ -128,7 +142,10 @@ impl Forecast {
         for read in reads {
             let mut unread = usize::MAX;
             let found = digest(after, &read, &mut unread).await?;
-            if digest(&self.overlay, &Read { relation: drafted, ..read.clone() }, &mut { usize::MAX }).await? != found {
+            let forecast = Read { relation: drafted, ..read.clone() };
+            if digest(&self.overlay, &forecast, &mut { usize::MAX }).await? != found
+                && pinned_digest(&self.overlay, &forecast).await? != pinned_digest(after, &read).await?
+            {
                 return None;
             }
             let left = bytes_left.checked_sub(usize::MAX - unread);
@@ -137,4 +154,48 @@ impl Forecast {
         }
         Some(all)
     }
+}
+
+/// Whether a table's `old` columns have kept their places, and those that a `selection` tests are unaltered.
+fn selects_alike(selection: &Selection, old: &Relation, new: &Relation) -> bool {
+    let Selection { filter, pins, floors, ceilings, .. } = selection;
+    let facts = pins.iter().chain(floors).chain(ceilings).map(|it| &it.column);
+    let tested = BTreeSet::from_iter(filter.iter().flat_map(Expr::columns).chain(facts));
+    old.columns.iter().enumerate().all(|(place, then)| {
+        new.columns.get(place).is_some_and(|now| now == then || now.name == then.name && !tested.contains(&place))
+    })
+}
+
+/// The digest of just those of a read's rows that have its pins' values. A [lookup](seamline_core::cluster::Lookup) wants only those,
+/// and each snapshot may give it different others.
+async fn pinned_digest(snapshot: &dyn Snapshot, read: &Read) -> Option<Digest> {
+    // In other types, equal values may have different bits.
+    let is_exact = |pin: &&Pin| {
+        let it = pin.values.column(0).data_type();
+        it.is_integer()
+            || it.is_string()
+            || matches!(it, DataType::FixedSizeBinary(_) | DataType::Date32 | DataType::Timestamp(..))
+    };
+    let (mut wider, mut tests) = (read.clone(), Vec::new());
+    for Pin { column, values } in read.selection.pins.iter().filter(is_exact) {
+        let converter = RowConverter::new(vec![SortField::new(values.column(0).data_type().clone())]).ok()?;
+        let wanted = BTreeSet::from_iter(converter.convert_columns(values.columns()).ok()?.iter().map(|it| it.owned()));
+        if !wider.columns.contains(column) {
+            wider.columns.push(*column);
+        }
+        tests.push((wider.columns.iter().position(|it| it == column)?, converter, wanted));
+    }
+    if tests.is_empty() {
+        return None;
+    }
+    let (mut batches, mut digest) = (stream::select_all(snapshot.read(wider).await.ok()?), Digest::default());
+    while let Some(batch) = batches.try_next().await.ok()? {
+        let mut rows = Changes::of(&batch, 1).decoded();
+        for (place, converter, wanted) in &tests {
+            let values = converter.convert_columns(&rows.columns[*place..=*place]).ok()?;
+            rows = rows.filter(&values.iter().map(|it| wanted.contains(&it.owned())).collect());
+        }
+        digest.add(&rows, read.columns.len()).ok()?;
+    }
+    Some(digest)
 }
