@@ -66,7 +66,7 @@ def test_a_read_of_a_view_is_checked_after_the_string_has_changed_its_table(clus
     statements = ["SELECT * FROM waiting WHERE k < 2", own, "SELECT * FROM waiting WHERE k = 7"]
     statements += ["INSERT INTO archive VALUES (1)"]
     cluster.sql(TABLES.format("PRIMARY KEY"))
-    assert isinstance(run(cluster, statements, "DELETE FROM q WHERE k = 2"), list)
+    assert isinstance(run(cluster, statements, "INSERT INTO q VALUES (9, 9)"), list)
     cluster.sql(TABLES.format("PRIMARY KEY"))
     assert run(cluster, statements, "DELETE FROM q WHERE k = 1 AND NOT EXISTS (SELECT FROM archive)") == "40000"
 
