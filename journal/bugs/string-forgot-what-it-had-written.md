@@ -7,6 +7,6 @@
 - **Rejected, by the code.** Taking digests only after the commit misses what others write at that commit. Checking for no change since the write's epoch fails as a commit has several epochs, and commands take effect in a later one, beside others' writes.
 - **Cost.** Such a commit repeats the affected reads twice; for a view's reads, it scans the changed tables twice. That is skipped before a `FLUSH` and a last `SELECT`. The string's rows stay in memory until then. If the session can't compute its own rows, as after a bulk `UPDATE` of keys, a later change of that table gets `40000` without any other writer, and the error says to use `FLUSH`. That is a known issue.
 - **Two faults of that fix,** from a tester of the fixes, a model.
-  - *Write skew.* A commit to another table didn't check a changed view's reads. They are now repeated after the early commit, and every later one checks them. Still open: others' writes at that very commit, dropped and replaced views, and tables that the string has made. Having every commit check all of their tables would close that, but leaves a string half committed whenever anybody writes to those.
+  - *Write skew.* A commit to another table didn't check a changed view's reads. They are now repeated after the early commit, and every later one checks them. Still open: others' writes at that very commit, dropped, replaced and trailing views (renewing those gave a lone string `40000`), and tables that the string has made. Having every commit check all of their tables would close that, but leaves a string half committed whenever anybody writes to those.
   - *A needless `40000`.* After a lookup by a key's prefix, the overlay gave own rows outside it, and so the read was widened to the whole table. Both sides are now compared within the pins, for types whose equal values have equal bits. A new type of a column that the read doesn't test no longer widens it either.
 - **Tests.** `test_early_commits.py`.

@@ -120,7 +120,8 @@ impl Forecast {
         }
         for Seen { read, digest: old, .. } in of_views {
             let [then, now] = [before, after.catalog()].map(|it| it.get(read.relation).map(|view| &view.columns));
-            if then == now {
+            // The string's own load can make a view trail, and its catching up would then count as a change.
+            if then == now && after.trailing().is_none_or(|it| it.cause(read.relation).is_none()) {
                 let digest = if old.is_some() { digest(&*after, &read, &mut bytes_left).await } else { None };
                 earlier.add(Seen { read, epoch: after.epoch(), digest }, Scope::AnyCommit, after.catalog());
             }
