@@ -14,6 +14,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka key that began with a brace was rejected](kafka-key-in-braces.md)
 - [A Kafka message with a byte-order mark was rejected](kafka-byte-order-mark.md)
 - [A Kafka sink couldn't be created again after its schema's rename](kafka-sink-in-a-renamed-schema.md)
+- [A Kafka sink didn't know its own messages in a batch that compressed well](kafka-sink-blind-in-packed-batches.md)
 - [A Kafka sink never sent again what its topic had lost](kafka-sink-missed-lost-messages.md)
 - [A Kafka sink of small rows stayed `down` on a topic with a small `max.message.bytes`](kafka-sink-batches-too-large.md)
 - [A Kafka sink stayed `down` for its own dropped predecessor](kafka-sink-gave-way-to-its-predecessor.md)
@@ -84,6 +85,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
+- [A copy that a truncation had ended was held against the next one](ended-copy-counted-against-the-next.md)
 - [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
@@ -299,6 +301,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
+- [An altered sink lost its owner and its comment, and a copy's logged in to the receiver](alter-sink-changed-its-owner.md)
 - [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An empty select list hid an outer column named `?column?`](empty-select-hid-a-column.md)
