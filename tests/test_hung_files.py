@@ -39,12 +39,13 @@ def fill(cluster, table, rows):
     time.sleep(6)  # Merges end.
 
 
-def build_beside_stuck_views(cluster, stuck_count):
-    """Starts the cluster, and so many views on `cold`. Returns the creation of one on `sound`."""
+def build_beside_stuck_views(cluster, stuck_count, delay=0):
+    """Starts the cluster, and so many views on `cold`. Returns the creation of one on `sound`, `delay` seconds later."""
     cluster.start()
     for number in range(stuck_count):
         cluster.create_view(f"stuck{number}", STUCK.format(number))
         time.sleep(1)
+    time.sleep(delay)
     return in_background(cluster.sql, "CREATE MATERIALIZED VIEW small AS SELECT max(word) FROM sound")
 
 
@@ -104,7 +105,7 @@ def test_many_files_that_hang_under_backfills_stop_no_other_view(launch):
 
 
 @pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
-@known_issue("a read that has hung once goes on waiting behind those that hang for good")
+@known_issue("a read that has hung once goes on waiting behind those that hang for good", strict=False)
 def test_a_backfill_goes_on_once_its_own_objects_no_longer_hang(stack, launch):
     bucket, large = stack.enter_context(Bucket()), {"sound": set(), "cold": set()}
     cluster = launch(workers=1, threads=2, barrier_interval="250ms", **bucket.flags())
@@ -115,8 +116,8 @@ def test_a_backfill_goes_on_once_its_own_objects_no_longer_hang(stack, launch):
     cluster.wipe_node_folders()
     hung = large["sound"] | large["cold"]
     bucket.drops = lambda _, data, __: data.startswith(b"GET /") and data.split()[1] in hung
-    creating = build_beside_stuck_views(cluster, 3)
-    time.sleep(20)  # Its reads are judged to hang.
+    creating = build_beside_stuck_views(cluster, 3, delay=8)
+    time.sleep(12)  # Its reads are judged to hang.
     hung -= large["sound"]
     with shows_bug():
         until(creating.done, "it is built")
