@@ -178,6 +178,24 @@ def test_one_kafka_batch_that_unpacks_to_more_than_memory_stays_within_memory(la
             until(lambda: cluster.value("SELECT count(*) FROM t") == 4000, "all have arrived")
 
 
+def test_large_headers_in_the_batches_of_several_partitions_stay_within_memory(launch):
+    """A sink's headers are kept. The partitions are merged by time, so the later ones' messages wait."""
+    cluster = launch(workers=1, threads=1, memory=f"{MEMORY_MIB}MiB")
+    with Mock() as broker:
+        broker.create("t", 4)
+        together = {"batch.size": 10**9, "message.max.bytes": 10**9, "batch.num.messages": 100, "linger.ms": 60_000}
+        producer = Producer(broker.settings | together | {"compression.type": "zstd"})
+        producer.list_topics("t", timeout=30)
+        began, headers = int(time.time() * 1000) - 10**6, [("seamline-sink", b"x" * 300_000)]
+        for n in range(4000):
+            producer.produce("t", f'{{"n": {n}}}', str(n), partition=n // 1000, timestamp=began + n, headers=headers)
+            if n % 100 == 99:
+                assert not producer.flush(60)
+        with within_memory(cluster.workers[0], MEMORY_MIB):
+            cluster.sql(f"CREATE TABLE t (n int PRIMARY KEY) {broker.source('t', format='upsert-json')}")
+            until(lambda: messages_read(cluster) == 4000, "all have arrived")
+
+
 def test_a_kafka_message_that_unpacks_to_more_than_memory_is_rejected_alone(launch):
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB")
     with Mock() as broker, within_memory(cluster.workers[0], MEMORY_MIB):

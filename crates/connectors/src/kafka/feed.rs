@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rdkafka::Message as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
-use rdkafka::message::{BorrowedMessage, OwnedMessage};
+use rdkafka::message::{BorrowedMessage, Headers, OwnedMessage};
 use seamline_core::Error;
 
 use super::brokers::Brokers;
@@ -61,7 +61,9 @@ impl Fetched<'_> {
     /// The memory that it takes once it is detached.
     pub fn bytes(&self) -> usize {
         let Self::Unpacked(message) = self else { return size_of::<Self>() };
-        size_of::<Self>() + message.key().into_iter().chain(message.payload()).map(<[u8]>::len).sum::<usize>()
+        let headers = message.headers().into_iter().flat_map(Headers::iter).filter_map(|it| it.value);
+        let parts = message.key().into_iter().chain(message.payload()).chain(headers);
+        size_of::<Self>() + parts.map(<[u8]>::len).sum::<usize>()
     }
 
     pub fn partition(&self) -> i32 {
