@@ -708,6 +708,20 @@ def test_an_altered_sink_keeps_its_owner_and_its_comment(launch, receiver, monke
     assert not receiver.sql("SELECT * FROM report WHERE id = 2")
 
 
+@pytest.mark.parametrize("change", ["ALTER TABLE report OWNER TO bob", "COMMENT ON SINK report IS 'for finance'"])
+def test_an_altered_sink_undoes_no_change_of_its_owner_or_comment(launch, receiver, monkeypatch, change):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    cluster = team.set_up(launch(workers=1), team.TABLES, sink(receiver, "report", "pay"))
+    alter = "ALTER SINK report SET (allow_conversion = 'id')"
+    with cluster.connect() as block:
+        block.execute(f"BEGIN; {alter}")
+        cluster.sql(change)
+        with refused("40001", "another owner or comment"):
+            block.execute("COMMIT")
+    cluster.sql(f"COMMENT ON SINK report IS 'own'; ALTER TABLE report OWNER TO ana; {alter}; {alter}")
+    assert cluster.sql("SELECT description FROM pg_description") == [("own",)]
+
+
 def test_a_copy_of_the_cluster_does_not_try_a_password_on_the_originals_receiver(launch, receiver, tmp_path):
     original = launch(workers=1)
     original.sql("CREATE TABLE t (id int)", sink(receiver, "report", "t"))

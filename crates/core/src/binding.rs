@@ -51,6 +51,8 @@ pub enum Premise {
     Restarts(RelationId, u32),
     /// This table has no source, so clients may write to it.
     NoSource(RelationId),
+    /// This relation's owner and comments have this digest, unless it is gone.
+    OwnerAndComments(RelationId, [u8; 16]),
 }
 
 impl Premise {
@@ -75,6 +77,14 @@ impl Premise {
     /// That a table's source has not been refreshed since.
     pub fn refreshes(id: RelationId, table: &Relation) -> Self {
         Self::Refreshes(id, table.source.as_ref().map_or(0, |source| source.refreshes))
+    }
+
+    /// That a relation has the owner and the comments that it has now.
+    pub fn owner_and_comments(catalog: &Catalog, id: RelationId) -> Self {
+        let object = Securable::Relation(id);
+        let comments = Vec::from_iter(catalog.comments_on(&object).map(|((_, column), text)| (column, text)));
+        let digest = Sha256::digest(format!("{:?}", (&catalog.acl(&object).owner, comments)));
+        Self::OwnerAndComments(id, digest[..16].try_into().expect("half of a digest"))
     }
 
     /// What has happened that makes it false in `catalog`, if it is.
@@ -120,6 +130,11 @@ impl Premise {
                 let table = catalog.get(*id).filter(|table| table.source.is_some())?;
                 Some(format!("\"{}\" has just been given a source", table.name))
             }
+            Self::OwnerAndComments(id, _) => {
+                let relation = catalog.get(*id)?;
+                (Self::owner_and_comments(catalog, *id) != *self)
+                    .then(|| format!("\"{}\" has just been given another owner or comment", relation.name))
+            }
             Self::Refreshes(id, _) => {
                 let table = catalog.get(*id)?;
                 (Self::refreshes(*id, table) != *self).then(|| format!("\"{}\" has just been refreshed", table.name))
@@ -138,6 +153,7 @@ impl Premise {
             | Self::Expiry(id, _)
             | Self::Restarts(id, _)
             | Self::NoSource(id)
+            | Self::OwnerAndComments(id, _)
             | Self::Refreshes(id, _) => std::slice::from_mut(id),
         }
     }

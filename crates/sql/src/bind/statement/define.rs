@@ -441,6 +441,7 @@ impl<'a> Binder<'a> {
     /// The command that gives the owner and the comments of an `old` relation to the one that has taken its name.
     fn inheritance(&self, id: RelationId, old: &Relation) -> Command {
         let (catalog, object, on) = (self.context.catalog, Securable::Relation(id), Named::Relation(old.name.clone()));
+        self.assume(Premise::owner_and_comments(catalog, id));
         let owner = AccessChange::Owner(on.clone(), RoleName::Written(catalog.acl(&object).owner.to_string()));
         let comments = catalog.comments_on(&object).map(|((_, column), text)| Command::Comment {
             on: on.clone(),
