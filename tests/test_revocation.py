@@ -343,6 +343,16 @@ def test_a_member_resumes_after_its_right_has_moved_to_another_role(cluster, has
             first_epoch(ana, f"pay SINCE {first}")
 
 
+def test_a_member_of_two_roles_resumes_after_one_string_has_moved_the_right_between_them(cluster):
+    cluster.sql("CREATE ROLE old_team; CREATE ROLE new_team; GRANT SELECT ON pay TO old_team")
+    cluster.sql("ALTER USER ana NOINHERIT", "GRANT old_team, new_team TO ana")
+    (ana := team.log_in(cluster, "ana")).execute("SET ROLE old_team")
+    before = first_epoch(ana, "pay")
+    cluster.sql("DELETE FROM pay", "GRANT SELECT ON pay TO new_team; REVOKE SELECT ON pay FROM old_team")
+    (ana := team.log_in(cluster, "ana")).execute("SET ROLE new_team")
+    assert first_epoch(ana, f"pay SINCE {before}") >= before
+
+
 @pytest.mark.parametrize("remedy", ["GRANT SELECT ON pay TO ana", "{}"], ids=["granted", "replaced"])
 def test_a_view_gives_no_changes_of_the_time_when_its_owner_lacked_the_right(cluster, remedy):
     cluster.sql("GRANT SELECT ON pay TO ana")

@@ -19,18 +19,18 @@ pub(crate) fn note(catalog: &Catalog, definitions: &[Definition], epoch: Epoch) 
     }
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
-    let is_admin = |name: &str| Rights::of(&after, Principal::Named(name.into())).is_admin();
     let (then, now) = (readers(catalog), readers(&after));
-    let note = |pair @ &(name, id): &(&str, _)| {
-        let first_in = |catalog: &Catalog| catalog.readable_from(id, &Principal::Named(name.into()));
-        // One that has been going by its role's note needs its own, once it reads in another way.
-        let first = match then.contains(pair) {
-            true => Some(first_in(catalog)).filter(|&it| it != first_in(&after))?.unwrap_or(Epoch(0)),
-            false => epoch,
-        };
-        (!is_admin(name)).then(|| Definition::NoteReader(id, name.into(), first))
-    };
-    now.iter().filter_map(note).collect()
+    let is_admin = |name: &str| Rights::of(&after, Principal::Named(name.into())).is_admin();
+    let (old, new): (Vec<_>, Vec<_>) = now.iter().filter(|(name, _)| !is_admin(name)).partition(|it| then.contains(it));
+    let mut notes = Vec::from_iter(new.iter().map(|&&(name, id)| Definition::NoteReader(id, name.into(), epoch)));
+    // One that has been going by its role's note needs its own, once it reads in another way.
+    let mut noted = after.clone();
+    notes.iter().for_each(|note| noted.apply(note));
+    for &(name, id) in old {
+        let [first, later] = [catalog, &noted].map(|it| it.readable_from(id, &Principal::Named(name.into())));
+        notes.extend((first != later).then(|| Definition::NoteReader(id, name.into(), first.unwrap_or(Epoch(0)))));
+    }
+    notes
 }
 
 /// Each user with each such relation that it can read, as itself or as any role that it may set.
