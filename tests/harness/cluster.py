@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
@@ -191,6 +192,14 @@ class Cluster:
                     os.kill(node.pid, signal.SIGKILL)
         self.up.wait()
         self.await_exit()
+        self._claim_ports()
+
+    def _claim_ports(self):
+        """Takes over the UDP ports by which `seamline up` kept other clusters from choosing its nodes' addresses."""
+        for node in self.nodes:
+            claim = self.clients.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            with contextlib.suppress(OSError):
+                claim.bind(("127.0.0.1", int(dict(zip(node.argv, node.argv[1:])).get("--port", 0))))
 
     def await_exit(self):
         until(lambda: not any(is_running(node.pid, self.folder) for node in self.nodes), "all nodes have exited")
