@@ -3,6 +3,7 @@
 import os
 import re
 import time
+from concurrent import futures
 
 import pytest
 
@@ -40,7 +41,7 @@ def fill(cluster, table, rows):
 
 
 def build_beside_stuck_views(cluster, stuck_count, delay=0):
-    """Starts the cluster, and so many views on `cold`. Returns the creation of one on `sound`, `delay` seconds later."""
+    """Starts the cluster, and so many views on `cold`. Returns the creation of one on `sound`, after a `delay`."""
     cluster.start()
     for number in range(stuck_count):
         cluster.create_view(f"stuck{number}", STUCK.format(number))
@@ -119,6 +120,8 @@ def test_a_backfill_goes_on_once_its_own_objects_no_longer_hang(stack, launch):
     creating = build_beside_stuck_views(cluster, 3, delay=8)
     time.sleep(12)  # Its reads are judged to hang.
     hung -= large["sound"]
+    is_built = bool(futures.wait([creating], timeout=60).done)
+    hung.clear()
     with shows_bug():
-        until(creating.done, "it is built")
+        assert is_built
     creating.result()
