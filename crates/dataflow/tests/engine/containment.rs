@@ -207,6 +207,31 @@ fn a_view_that_is_shed_trails_with_the_views_on_it_and_returns_exact_across_rest
 }
 
 #[test]
+fn a_view_that_is_stopped_as_its_deferred_totals_are_settled_loses_none_of_them() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let input = Box::new(Plan::Project(scan(table), vec![Op::Slow(1).of(&[1])]));
+        let aggregates = vec![Aggregate::CountRows];
+        let counts = Plan::Aggregate { input, keys: vec![0], aggregates, has_small_groups: false };
+        let counts = cluster.create_view(counts, None, Placement::Owner);
+        cluster.finish_backfills().await;
+        write(&mut cluster, table, 1000..1010);
+        cluster.commit().await;
+
+        // Its first reader needs the deferred totals, in the very epoch that stops it.
+        cluster.tuning.timeout = Duration::ZERO;
+        cluster.restart(3).await;
+        let reader = cluster.create_view(*scan(counts), None, Placement::Owner);
+        write(&mut cluster, table, 10..20);
+        cluster.commit().await;
+        assert_eq!(cluster.trailing.get(&counts), Some(&Overrun::Time));
+        cluster.finish_backfills().await;
+        let rows = cluster.read(reader, Default::default()).await.unwrap();
+        assert_eq!(rows, [[Some(0), Some(20)], [Some(1), Some(10)]]);
+    });
+}
+
+#[test]
 fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
     for_seeds(4, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
