@@ -111,9 +111,17 @@ whole (`trailing_replacement_swapped_in`). The other makes a table whose 60 rows
 again, at 25 ms each. Steps then took over 40 s, and 4 of some 450 seeds ended with a new view refused for making no progress. Those seeds' caches and puts now grow with their rows.
 The engine is unchanged: a real worker that can't cache one block from each run of a backlog could refuse a view in the same way.
 
-**In the last whole run, all 53 mistakes were caught,** each by a seed of the suite, with the engine of `79cdcfa`. They were built together, each behind a switch
-in a copy of the function that its patch changes. Most fell to the first eight evolving seeds; the most elusive were `ingested_into_an_earlier_commit` (seed 157) and
-`index_fails_for_a_stall` (1000050).
+**In the last whole run, `./test` caught 94 of 95 mistakes, and the other proved harmless,** with the engine of `dfd7ec73`. They were built together, each behind a switch
+in a copy of the function that its patch changes, and run one by one. Each seed or test that failed passed without its mistake.
+
+| caught by | mistakes |
+| --- | --- |
+| one of the suite's seeds | 80. Three took over 300 seeds: `refresh_on_old_state` (8000027), `exhausted_group_not_refilled` (192) and `neighbours_without_their_frames` (2000068). The last two now name a test that needs no luck. |
+| the test that the patch named | 12 |
+| a test that the patch names now | 2: `ingested_into_an_earlier_commit` and `straggler_sheds_to_cold_caches` had passed some 800 seeds when their runs were stopped. |
+| nothing | `stopped_view_settled`, which moved a stopped view's pending totals among its stored ones. That move enters the view's backlog, so it catches up on them, and is right. |
+
+No test aimed at that moment, though. One does now, and catches `stopped_view_loses_its_totals`, which has taken that mistake's place.
 
 ## Ways that backfills have broken elsewhere
 
