@@ -1,11 +1,22 @@
 //! A message as it is taken from a partition.
 
+use std::ffi::CStr;
+
 use rdkafka::Timestamp;
 use rdkafka::message::{Header, Headers, OwnedHeaders};
 
 const DEBEZIUM_HEADER_PREFIX: &str = "__debezium.";
 const NEW_KEY_HEADER: &str = "__debezium.newkey";
 const OLD_KEY_HEADER: &str = "__debezium.oldkey";
+
+/// The header in which a sink gives the committed epoch at which a message was its key's row, in decimal.
+pub const EPOCH_HEADER: &CStr = c"seamline-epoch";
+/// The header that has that sink's signature.
+pub const SINK_HEADER: &CStr = c"seamline-sink";
+/// The header that has its cluster's tag.
+pub const CLUSTER_HEADER: &CStr = c"seamline-cluster";
+/// Those that say who wrote a message.
+pub const WRITER_HEADERS: [&CStr; 2] = [SINK_HEADER, CLUSTER_HEADER];
 
 /// What a message's headers show.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,9 +14,8 @@ use flate2::bufread::{GzDecoder, ZlibDecoder};
 use rdkafka::message::{BorrowedMessage, Header, OwnedMessage};
 use rdkafka::{Message as _, Timestamp};
 
-use super::message::Mark;
+use super::message::{Mark, WRITER_HEADERS};
 use super::share::max_message_bytes;
-use super::sink::settings::WRITER_HEADERS;
 
 const MAX_RATIO: usize = 32;
 const MAX_WHOLE_BYTES: usize = 1 << 20;

@@ -17,7 +17,7 @@ mod partitions;
 mod producer;
 mod round;
 mod sender;
-pub(super) mod settings;
+mod settings;
 pub(super) mod topic;
 
 use std::sync::{Arc, mpsc};

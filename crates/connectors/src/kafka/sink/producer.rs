@@ -17,9 +17,10 @@ use seamline_core::{Error, Result, memory};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::digest;
-use super::settings::{CLUSTER_HEADER, EPOCH_HEADER, SINK_HEADER, SinkSettings};
+use super::settings::SinkSettings;
 use super::topic::check_wanted;
 use crate::job::DOWN;
+use crate::kafka::message::{CLUSTER_HEADER, EPOCH_HEADER, SINK_HEADER};
 use crate::kafka::share::MIN_FETCH_BYTES;
 
 /// About what librdkafka holds for a message, beside its key and its value.

@@ -1,21 +1,11 @@
 //! What a Kafka sink keeps in the catalog, and how it signs its messages.
 
-use std::ffi::CStr;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::format::SinkFormat;
 use crate::kafka::settings::Settings as Connection;
-
-/// The header that has the committed epoch at which a message was its key's row, in decimal.
-pub const EPOCH_HEADER: &CStr = c"seamline-epoch";
-/// The header that has a [`Signature`].
-pub const SINK_HEADER: &CStr = c"seamline-sink";
-/// The header that has a [`cluster_tag`].
-pub const CLUSTER_HEADER: &CStr = c"seamline-cluster";
-/// Those that say who wrote a message.
-pub const WRITER_HEADERS: [&CStr; 2] = [SINK_HEADER, CLUSTER_HEADER];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SinkSettings {

@@ -12,9 +12,9 @@ use seamline_core::{Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{Checkpoint, Digests, digest};
-use super::settings::WRITER_HEADERS;
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
+use crate::kafka::message::WRITER_HEADERS;
 use crate::kafka::native::{header_of, is_marker};
 use crate::kafka::packed::{Packed, Unpacked};
 use crate::kafka::settings::Settings;
@@ -35,9 +35,9 @@ pub struct Found<'a> {
     pub timestamp_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
-    /// Its [`SINK_HEADER`](super::settings::SINK_HEADER).
+    /// Its [`SINK_HEADER`](crate::kafka::message::SINK_HEADER).
     pub signature: Option<&'a [u8]>,
-    /// Its [`CLUSTER_HEADER`](super::settings::CLUSTER_HEADER).
+    /// Its [`CLUSTER_HEADER`](crate::kafka::message::CLUSTER_HEADER).
     pub cluster: Option<&'a [u8]>,
 }
 
