@@ -116,7 +116,7 @@ in a copy of the function that its patch changes, and run one by one. Each seed 
 
 | caught by | mistakes |
 | --- | --- |
-| one of the suite's seeds | 80. Three took over 300 seeds: `refresh_on_old_state` (8000027), `exhausted_group_not_refilled` (192) and `neighbours_without_their_frames` (2000068). The last two now name a test that needs no luck. |
+| one of the suite's seeds | 80. Three took over 300 seeds: `refresh_on_old_state` (8000027), `exhausted_group_not_refilled` (192) and `neighbours_without_their_frames` (2000068). The last two now name a test. That of the last failed in this build, but passed in a later run of `plant`, which is untraced; so `plant` reports it as missed. |
 | the test that the patch named | 12 |
 | a test that the patch names now | 2: `ingested_into_an_earlier_commit` and `straggler_sheds_to_cold_caches` had passed some 800 seeds when their runs were stopped. |
 | nothing | `stopped_view_settled`, which moved a stopped view's pending totals among its stored ones. That move enters the view's backlog, so it catches up on them, and is right. |
