@@ -103,6 +103,8 @@ class Cluster:
         self.nodes, self.spawned = [], []
         #: Closed once the nodes are gone, when closing can no longer wait for them.
         self.clients = contextlib.ExitStack()
+        #: The first port of each node that `seamline up` has started.
+        self.chosen_ports = []
 
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-test-")).resolve()
@@ -174,6 +176,7 @@ class Cluster:
         until(lambda: listing.exists() or self.up.poll() is not None, "the cluster serves SQL")
         assert listing.exists(), "`seamline up` has exited"
         self.nodes = self.listed()
+        self.chosen_ports = [int(node.argv[node.argv.index("--port") + 1]) for node in self.nodes]
 
     def listed(self):
         return [SimpleNamespace(**node) for node in json.loads((self.folder / "cluster.json").read_text())["nodes"]]
@@ -196,10 +199,10 @@ class Cluster:
 
     def _claim_ports(self):
         """Takes over the UDP ports by which `seamline up` kept other clusters from choosing its nodes' addresses."""
-        for node in self.nodes:
+        for port in self.chosen_ports:
             claim = self.clients.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             with contextlib.suppress(OSError):
-                claim.bind(("127.0.0.1", int(dict(zip(node.argv, node.argv[1:])).get("--port", 0))))
+                claim.bind(("127.0.0.1", port))
 
     def await_exit(self):
         until(lambda: not any(is_running(node.pid, self.folder) for node in self.nodes), "all nodes have exited")
