@@ -3,7 +3,7 @@
 **The question.** [On 120 machines](day-on-120.md), workers were left out in turn, no join ended, and 37 of 40 new views got no verdict. Does each of those now end, on real processes?
 `tools/bench/day.py` runs [the whole day](../docs/large-runs.md#the-whole-day) with a hot key and its five faults. It judges no staleness.
 
-All runs had eight cores of a machine on which builds and tests were running too, at a load average of 90 to 320. So the cluster's share of those varied, and was often small.
+The first four runs had eight cores of a machine on which builds and tests were running too, at a load average of 90 to 320. So the cluster's share of those varied, and was often small.
 The store was a folder in memory, slowed to 100 ms a request so that caches matter. Each was run once, as:
 
 ```sh
@@ -16,8 +16,9 @@ python tools/bench/day.py /dev/shm/day --binary BINARY FLAGS -- --memory 768MiB 
 | 2 | the same | none: 24 workers, 900 views, 300,000 rows, 10 changes a second | 40 ready and exact; the slowest took 367 s | 12 to 35 s | one, for 23 s, while the standing views were built | all were ready, and all workers had partitions |
 | 3 | with [the gate](gate.md), debug | `--rows 100000 --standing 100` | 40 ready and exact; the slowest took 19 s | 7 to 22 s | one, for 21 s, likewise | none trailed, and all workers had partitions |
 | 4 | the same | `--workers 120 --rows 100000 --standing 14 --seconds 396`, with `--memory 256MiB --cache 48MiB` | **the day never began** | | about ten at a time, for failed dials | |
+| 5 | `dfd7ec73`, release, on ten cores of its own until the last minute | none | 40 ready and exact; the slowest took 3.9 s | 11 s | none | none trailed, and all workers had partitions |
 
-**No run has had both the gate and 900 views, and none on 120 workers has got as far as its day.** In run 3 the slowed worker stayed in, and the gate refused no verdict.
+**Run 5 met every goal of the script, and no view was over 4.6 s stale. None on 120 workers has got as far as its day.** In runs 3 and 5 the slowed worker stayed in.
 In the first two the script did not yet look for views that trail. In run 2 many did under load; during the checks at rest, staleness was at most 1.2 s.
 
 **Run 1 did not fit.** Data epochs took 1.4 s at first, and 3 to 5 s once the machine was crowded, nearly all of it fixed cost. The cluster was full, so new views rightly waited. But it showed two stalls:

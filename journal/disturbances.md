@@ -41,6 +41,22 @@ So one run says little, and the rows for a lost zone can't be compared. A run wa
 
 Holding second homes alone was not enough. The three changes of each build were not measured apart, and the last build shed no view in these runs, so they say nothing of its steps.
 
+### At `dfd7ec73`
+
+One run each, in this order, with the store in memory. The six workers and the load shared six cores, which nothing else used. A day of 24 workers ran on ten others.
+
+| disturbance | thousand changes a second | most staleness, s | the end |
+| --- | --: | --: | --- |
+| none | 491 | 3.0 | ready, exact |
+| lost zone | 446 | 3.5 | ready, exact |
+| half speed | 420 | 3.5 | ready, exact; settled after 5.7 s |
+| kill | 506 | 4.1 | ready, exact |
+| rolling restart, which lasted 71 s | 484 | **54** | **failed:** still 54 s stale a minute later; unchecked |
+| lost zone | 522 | **5.3** | **failed:** still 5.3 s stale a minute later; unchecked |
+| join | | 3.3 | ready, exact |
+
+During the two that failed, a compiler filled the machine's other sixteen cores, and may have slowed these. That was not shown, and neither run was repeated or traced. So a rolling restart at half of capacity can still leave a cluster behind.
+
 ## A load or a flood
 
 A producer that is held back looks the same whether it is a little too fast or endlessly so. Only the last option was built.

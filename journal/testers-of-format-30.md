@@ -37,10 +37,28 @@ It refuted no row that a known issue didn't break already. The load average was 
 | transactions and rights | 7 | A block got a revoked right back, which was new. A serializable string still lost a row. | large loads beside sinks |
 | load control, long epochs and memory | 1 | A view was built again on a replacement that hadn't been swapped in. That fix was replaced. | batches that stay in the inbox: one flood timed out, untraced |
 
+## Of `dfd7ec73`, and the fixes after it
+
+| part | covered | found | not covered |
+| --- | --- | --- | --- |
+| the core | 2,419 comparisons with DuckDB under 43 faults, also of clocks; 1,544 with keys of up to 120 kB; top N under 351 kills; five runs on a bucket | none | cuts between nodes; shedding |
+| clients and connectors | 192 loads and other operations beside five sinks, under 35 faults; 35,000 compressed messages; the console in a browser; some 20 Protobuf schemas | Five: two stalls, and no loss. All are fixed. | a real broker; cut links |
+| the operator's tools | four upgrades from `586a21a3` with 55 views, and 12 restores; 12 losses of a machine, in network namespaces | none | systemd |
+| fixes to transactions and rights | 1,048 random serializable strings; 1,253 conflicting requests over HTTP | Four: a write skew, a forgotten revocation, and two needless errors that were new. The first two are open in part or whole. | connectors' tables; the leader's faults |
+| fixes to connectors, the inbox and hung reads | pauses beside first copies; three upgrades and renames of sinks | Three. **A first copy lost its rows beside a paused table,** which was new, and is fixed. The others are open. | restored sinks |
+| the corrections to those | 550 strings and 397 races; 3,287 resumptions under random roles; two loads beside pauses; `ALTER SINK` | Four, with no loss. Three are fixed; no tester has seen those last corrections. | trailing views; cut links |
+
 ## Seen once, or only read
 
 - After a restore, a live producer's newest token gets `ABORTED`.
 - `VERIFY` of a trailing view gives `55000` in a block.
 - If both copies of a vital file hang, each pass of the scrub may leave a thread waiting.
+- Replacing a machine's disk 14 s after its loss stopped commits for 7 to 12 s, in five runs. In one, etcd was blocked in `member remove`.
+- `count(DISTINCT t)` over two million texts gets `53200` on 512 MiB, while the same with a subquery succeeds.
+- Once, a worker that was stopped for 99% of the time stayed in for 15 s.
+- Once, after a swap of schemas, a Kafka sink took the topic of its running namesake, whose `brokers` were spelt differently.
+- Texts that share their first 18 bytes make a top N keep far more rows. Its answers stay right.
+- By the code, two nodes whose clocks both began ahead keep that time if only the worker's is set right.
+- The console says "Healthy" while a view fails on a row.
 - A source whose lag is unknown adds nothing to the alert.
 - The outside check ignores scrapes that fail, and so once blamed the alert wrongly.
