@@ -56,7 +56,6 @@ It refuted no row that a known issue didn't break already. The load average was 
 - Replacing a machine's disk 14 s after its loss stopped commits for 7 to 12 s, in five runs. In one, etcd was blocked in `member remove`.
 - `count(DISTINCT t)` over two million texts gets `53200` on 512 MiB, while the same with a subquery succeeds.
 - Once, a worker that was stopped for 99% of the time stayed in for 15 s.
-- Once, after a swap of schemas, a Kafka sink took the topic of its running namesake, whose `brokers` were spelt differently.
 - Texts that share their first 18 bytes make a top N keep far more rows. Its answers stay right.
 - By the code, two nodes whose clocks both began ahead keep that time if only the worker's is set right.
 - The console says "Healthy" while a view fails on a row.

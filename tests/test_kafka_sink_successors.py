@@ -3,7 +3,7 @@
 import pytest
 from confluent_kafka import Producer
 
-from harness import patiently, refused, until
+from harness import known_issue, outcome, patiently, refused, shows_bug, until
 from harness.clocks import wrong_clock
 from harness.kafka import Tansu
 from harness.limited_broker import LimitedBroker
@@ -168,3 +168,17 @@ def test_a_sink_knows_its_messages_in_batches_that_were_compressed_anew(stack, m
     cluster.sql("DROP SINK s", f"CREATE SINK s FROM t {mock.source('mirror', primary_key='id')}")
     cluster.sql("DELETE FROM t WHERE id > 1")
     stack.enter_context(Readback(mock, "mirror")).await_rows(cluster.sql("SELECT * FROM t"))
+
+
+@known_issue("a topic's messages name their sink as it was called when it wrote them")
+def test_a_sink_does_not_take_the_topic_of_a_live_one_that_has_had_its_name(stack, mock, launch):
+    cluster = launch(workers=1)
+    mock.create("out", 1)
+    cluster.sql("CREATE SCHEMA live", "CREATE TABLE t AS SELECT 1 AS id", sink(mock, "t", name="live.s"))
+    stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
+    cluster.sql("ALTER SCHEMA live RENAME TO old", "CREATE SCHEMA live", "CREATE TABLE u AS SELECT 2 AS id")
+    first_broker = mock.settings["bootstrap.servers"].split(",")[0]
+    with cluster.connect() as connection:
+        created = outcome(connection, sink(mock, "u", name="live.s", brokers=first_broker))
+    with shows_bug():
+        assert created.sqlstate == "22023"
