@@ -1,5 +1,14 @@
 # The last long runs
 
+## At b9e1c825
+
+The simulation ran 5,000 fresh seeds: 2,000 plain, 800 governed, 400 each extended, aimed and upgraded, 300 each partial and evolving, 200 with zones, and 200 with slow workers too. **No view had a wrong row, and no write was lost.**
+
+| seeds | what happened | cause | outcome |
+| --- | --- | --- | --- |
+| 6110054, 6110094 | "more recoveries than stranded workers need", in the first half second | The set-up. It drew nine workers, and its zones then told the leader to expect four to six. The others joined, and the check took that for a recovery. | Left, as a change would give the suite's seeds other stories. These two tested nothing. |
+| 6810154 | a worker was left out, although all workers' links had turned narrow together | The rule for narrow links blamed one end. Why it found a quick link to compare with was not traced. | open |
+
 ## After the testers' finds
 
 [Those fixes](testers.md) change the engine again, and with it each seed's story. Of the long runs, only the simulation was repeated: 8,000 evolving seeds at `93da88f`, and some 3,000 at `741df12`, where time ran out. No view had a wrong row.
