@@ -48,6 +48,20 @@ It refuted no row that a known issue didn't break already. The load average was 
 | fixes to connectors, the inbox and hung reads | pauses beside first copies; three upgrades and renames of sinks | Three. **A first copy lost its rows beside a paused table,** which was new, and is fixed. The others are open. | restored sinks |
 | the corrections to those | 550 strings and 397 races; 3,287 resumptions under random roles; two loads beside pauses; `ALTER SINK` | Four, with no loss. Three are fixed; no tester has seen those last corrections. | trailing views; cut links |
 
+## After the last fix
+
+A model ran the outside check and chaos on a release build of `b9e1c825`, on fresh seeds. **In 526 faults and 1,427,286 calls, nothing was lost and no answer was wrong.**
+
+| seeds | check | store | faults |
+| --- | --- | --- | --: |
+| 91500, 91501 | features, upgraded from `586a21a3` | a folder; etcd and a bucket | 19; 23 |
+| 91502 | stories | a folder | 28 |
+| 91503 | towers | etcd and a bucket | 18 |
+| 91504 to 91516 | chaos; seven of the thirteen with sources, and ten with only the short kinds of fault | a folder; etcd and a bucket | 250; 188 |
+
+Ten clusters at a time shared 16 cores, at a load average of up to 280. So no time was judged: rows 25 and 26 were late 12 and 32 times, which decides nothing.
+[The simulation](long-runs.md#at-b9e1c825) ran 5,000 fresh seeds. The hour of 900 views and the day on 120 workers were not run again.
+
 ## Seen once, or only read
 
 - After a restore, a live producer's newest token gets `ABORTED`.
