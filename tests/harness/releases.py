@@ -32,6 +32,11 @@ def previous_release():
     return _running(previous_binary())
 
 
+def release_of_format_30():
+    """Clusters that start within the block, and commands that run there, are of the release that wrote format 30."""
+    return _running(_binary("SEAMLINE_FORMAT_30", "7216076e"))
+
+
 def first_release():
     """The same, for the first of all."""
     return _running(_binary("SEAMLINE_RELEASED", "0a942d44"))
