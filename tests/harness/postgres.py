@@ -30,6 +30,8 @@ class Postgres:
 
     settings = ["--listen_addresses="]
     port = 5432
+    #: Seamline's own text has the case and classes of this locale.
+    ctype = "C.utf8"
 
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-oracle-"))
@@ -39,6 +41,7 @@ class Postgres:
             options["user"] = "postgres"
             shutil.chown(self.folder, "postgres")
         initdb = [program("initdb"), "data", "--locale=C", "--encoding=UTF8", "--username=oracle", "--no-sync"]
+        initdb.append(f"--lc-ctype={self.ctype}")
         subprocess.run(initdb, check=True, capture_output=True, **options)
         self.options = options
         self.start()
@@ -77,6 +80,7 @@ class Upstream(Postgres):
     """A database to follow, over TCP. Its tables belong to a user who may replicate, and is no superuser."""
 
     PASSWORD = "hunter2/%"
+    ctype = "C"
 
     def __init__(self):
         [self.port] = free_ports(1)

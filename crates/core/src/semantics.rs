@@ -8,6 +8,9 @@ use std::cell::Cell;
 /// The part that a function uses if it looks up a time zone. Its version is that of the IANA database.
 pub const TIME_ZONES: &str = "time zones";
 
+/// The part that a function uses if it looks up the case of a letter outside ASCII. Its version is that of the compiler's tables.
+pub const UNICODE: &str = "unicode";
+
 /// Parts, each with the number of times that its meaning has changed.
 pub type Revisions = &'static [(&'static str, u32)];
 
@@ -23,6 +26,7 @@ thread_local! {
 pub fn versioned(part: &str) -> String {
     match (part, count(REVISIONS, part) + pretended(part)) {
         (TIME_ZONES, revision) => format!("{part}@{}.{revision}", chrono_tz::IANA_TZDB_VERSION),
+        (UNICODE, revision) => format!("{part}@{}.{}.{revision}", char::UNICODE_VERSION.0, char::UNICODE_VERSION.1),
         (_, 0) => part.into(),
         (_, revision) => format!("{part}@{revision}"),
     }

@@ -26,6 +26,7 @@ pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> 
                 || it.orders_foreign_jsonb()
                 || it.orders_text_in_a_function()
         })
+        || (format < 31 && suspect().knows_only_ascii_letters())
 }
 
 /// A view, with all that its query names, however indirectly.
@@ -95,6 +96,18 @@ impl<'a> Suspect<'a> {
                 function.sql().is_some_and(is_bound_at_creation)
                     && function.columns.iter().any(|it| is_text(&it.sql_type))
             })
+    }
+
+    /// Only ASCII letters had a case or a class, also in the constants that were computed when the view was created.
+    fn knows_only_ascii_letters(&self) -> bool {
+        const FUNCTIONS: [&str; 4] = ["Strings.Lower", "Strings.Upper", "Strings.Initcap", "Patterns."];
+        const SPELLINGS: [&str; 7] = ["lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
+        let is_called = |part: &String| FUNCTIONS.iter().any(|it| part.starts_with(&format!("function {it}")));
+        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
+        let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));
+        let has_other_letters = !text.is_ascii() || ["\\", "chr"].iter().any(|it| text.contains(it));
+        self.view.physical.iter().flat_map(|plan| &plan.parts).any(is_called)
+            || (has_other_letters || self.view.physical.is_none()) && SPELLINGS.iter().any(|it| text.contains(it))
     }
 
     fn followed(&self) -> impl Iterator<Item = &UpstreamTypes> {

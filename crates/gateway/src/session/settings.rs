@@ -116,6 +116,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     // are accepted for tools that set them, and there is no other reason to. See journal/bugs/settings-ignored.md.
     ("jit", "off", Domain::Boolean),
     ("lc_collate", "C", Domain::Fixed),
+    ("lc_ctype", "C.utf8", Domain::Fixed),
     ("lock_timeout", "0", Domain::Duration),
     ("max_identifier_length", "63", Domain::Fixed),
     ("max_index_keys", "32", Domain::Fixed),

@@ -7,13 +7,35 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use datafusion::sql::sqlparser::ast::ObjectName;
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
+use super::ctype::{Ctypes, Origin};
 use super::{Binder, Table};
 use crate::rel::Rel;
-use crate::scalar::{Function, Id, Node, Scalar, Var};
+use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
+use crate::value::letters::Ctype;
+
+/// What `COLLATE` can name.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Collation {
+    Default,
+    C,
+    CUtf8,
+}
+
+impl Collation {
+    pub fn named(name: &ObjectName) -> Option<Self> {
+        match name.to_string().trim_start_matches("pg_catalog.") {
+            "\"default\"" | "default" => Some(Self::Default),
+            "\"C\"" | "\"POSIX\"" => Some(Self::C),
+            "\"C.utf8\"" | "\"C.UTF-8\"" => Some(Self::CUtf8),
+            _ => None,
+        }
+    }
+}
 
 /// Whose `C` a text is in. Both give letters the same case.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +59,7 @@ pub(super) struct InC {
     pub has_guardable_call: bool,
     /// Whether a followed table that needs guards was first met after such a call.
     pub lacks_guards: bool,
+    pub ctypes: Ctypes,
 }
 
 impl InC {
@@ -62,6 +85,8 @@ impl InC {
 
     fn derive<'s>(&mut self, var: Var, operands: impl IntoIterator<Item = &'s Scalar>) {
         let known = self.columns.get(&var.id).copied();
+        let operands = Vec::from_iter(operands);
+        operands.iter().for_each(|operand| self.ctypes.derive(var, operand));
         if let Some(whose) = operands.into_iter().filter_map(|operand| self.of(operand)).chain(known).max() {
             self.columns.insert(var.id, whose);
         }
@@ -96,7 +121,12 @@ impl Binder<'_> {
     /// Has the `fresh` binder know from the start of the followed tables that this one has met too late, if it has.
     pub(crate) fn with_hindsight(&self, fresh: impl FnOnce() -> Self) -> Option<Self> {
         let is_late = self.in_c.lacks_guards || self.in_c.has_unchecked_order && self.has_linguistic_default();
-        is_late.then(|| Self { followed: self.followed.clone(), ..fresh() })
+        let in_c = InC { ctypes: self.in_c.ctypes.with_hindsight(), ..InC::default() };
+        (is_late || self.in_c.ctypes.needs_hindsight()).then(|| Self {
+            followed: self.followed.clone(),
+            in_c,
+            ..fresh()
+        })
     }
 
     /// Whether a value is known to be in `C`.
@@ -111,7 +141,7 @@ impl Binder<'_> {
     }
 
     /// Notes the columns that the queries which are being bound compute.
-    fn learn_scopes(&mut self) {
+    pub(super) fn learn_scopes(&mut self) {
         for scope in &self.scopes {
             scope.subqueries.iter().for_each(|subquery| self.in_c.learn(&subquery.rel));
             scope.group_keys.iter().for_each(|key| self.in_c.derive(key.var, [&key.value]));
@@ -140,7 +170,7 @@ impl Binder<'_> {
 
     /// Must be called before expressions name the columns that `rel` computes.
     pub(super) fn note_collations(&mut self, rel: &Rel) {
-        if self.has_linguistic_default() {
+        if self.has_linguistic_default() || self.in_c.ctypes.may_differ() {
             self.in_c.learn(rel);
         }
     }
@@ -154,18 +184,29 @@ impl Binder<'_> {
         vars.filter(|(_, var)| is_in_default(var)).map(|(index, _)| index).collect()
     }
 
-    /// `COLLATE "C"`, or else `COLLATE "default"`, of a value that is collatable.
-    pub(super) fn collate(&self, value: Scalar, is_default: bool) -> Result<Scalar> {
-        Ok(match value.ty.foreign() {
-            _ if is_default && self.has_linguistic_default() && self.in_c.has(&value) => {
-                return Err(refusal("COLLATE \"default\""));
-            }
-            Some(foreign) if foreign.is_collated() && !is_default => value.cast(Type::Text),
-            None if self.has_linguistic_default() && !is_default && !self.in_c.has(&value) => {
-                Scalar { ty: value.ty, node: Node::Call(Function::Cast, vec![value]) }
-            }
-            _ => value,
-        })
+    /// `COLLATE`, of a value that is collatable. The result is marked with a call that does nothing, where that matters.
+    pub(super) fn collate(&mut self, value: Scalar, collation: Collation) -> Result<Scalar> {
+        if collation == Collation::Default && self.has_linguistic_default() && self.in_c.has(&value) {
+            return Err(refusal("COLLATE \"default\""));
+        }
+        let is_collated = value.ty.foreign().is_some_and(|foreign| foreign.is_collated());
+        let value = if is_collated && collation != Collation::Default { value.cast(Type::Text) } else { value };
+        if value.ty.foreign().is_some() {
+            return Ok(value);
+        }
+        let follows_postgres = self.in_c.ctypes.follows_postgres;
+        let is_ascii =
+            matches!(self.origin_of([&value]), Some(Origin::Column(Ctype::Ascii) | Origin::Collate(Ctype::Ascii)));
+        let in_unicode = Function::Unicode(Unicode::Collate);
+        let marks: &[Function] = match collation {
+            Collation::C if is_collated => &[],
+            Collation::C => &[Function::Cast],
+            Collation::CUtf8 if follows_postgres || is_ascii => &[Function::Cast, in_unicode],
+            Collation::Default if !follows_postgres && is_ascii => &[in_unicode],
+            Collation::CUtf8 | Collation::Default => &[],
+        };
+        self.in_c.ctypes.has_collate |= !marks.is_empty();
+        Ok(marks.iter().fold(value, |value, &mark| Scalar { ty: value.ty, node: Node::Call(mark, vec![value]) }))
     }
 
     /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.

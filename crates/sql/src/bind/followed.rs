@@ -185,6 +185,9 @@ impl<'a> Binder<'a> {
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
     pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
+        if let Some(twin) = self.in_unicode(Function::Strings(function), once(&text).chain(compared)) {
+            return Scalar::call(twin, vec![text], Type::Text);
+        }
         let has_odd_case = self.followed.iter().any(|types| types.odd_case != OddCase::default());
         let is_in_c = has_odd_case && once(&text).chain(compared).any(|it| self.is_in_c(it));
         let odd = self.followed.iter().map(|types| match function {

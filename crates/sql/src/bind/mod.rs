@@ -6,6 +6,7 @@
 
 mod collation;
 mod columns;
+mod ctype;
 mod expr;
 mod followed;
 mod names;

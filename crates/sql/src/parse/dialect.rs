@@ -63,6 +63,11 @@ impl Dialect for Cancellable {
 
     /// It would end the lower bound of `BETWEEN` at a comparison, though only `AND` can end that.
     fn parse_infix(&self, parser: &mut Parser, expr: &Expr, _: u8) -> Option<Result<Expr, ParserError>> {
+        // It takes no `COLLATE` after `::`.
+        if parser.parse_keyword(Keyword::COLLATE) {
+            let collate = |collation| Expr::Collate { expr: expr.clone().into(), collation };
+            return Some(parser.parse_object_name(false).map(collate));
+        }
         let negated = parser.parse_keywords(&[Keyword::NOT, Keyword::BETWEEN]);
         (negated || parser.parse_keyword(Keyword::BETWEEN)).then(|| {
             let low = parser.parse_subexpr(self.prec_value(Precedence::Is))?.into();

@@ -145,12 +145,6 @@ impl Adapter {
                 self.tokens.push(here(LParen));
                 self.open.push(Parenthesis::Ending(vec![here(RParen)]));
             }
-            // It takes no `COLLATE` after `::`. That of all text here changes nothing.
-            (Word(word), [_, TEXT | VARCHAR, COLLATE])
-                if word.quote_style.is_some() && word.value == "C" && self.last::<3>()[0] == &DoubleColon =>
-            {
-                return self.tokens.truncate(count - 1);
-            }
             // It would take the `ON` of `SELECT 1 ON CONFLICT` for an alias.
             (Word(word), _) if word.keyword == ON && keyword(next) == CONFLICT && self.is_in_select_list() => {
                 self.tokens.extend(["WHERE", "TRUE"].map(|word| here(Token::make_keyword(word))));

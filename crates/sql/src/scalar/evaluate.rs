@@ -22,6 +22,7 @@ use super::compare::compare;
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
 use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, packed, position};
 use crate::error::DATA_EXCEPTION;
+use crate::value::letters::Ctype;
 use crate::value::rows::{self, Input, Output, Rows};
 use crate::value::{Type, key};
 
@@ -314,7 +315,8 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Sums(function) => function.apply(first, rows),
         Function::Arrays(function) => function.apply(first, rows),
         Function::Bytes(function) => function.apply(rows),
-        Function::Patterns(function) => function.apply(rows),
+        Function::Patterns(function) => function.apply(Ctype::Ascii, rows),
+        Function::Unicode(function) => function.apply(rows),
         Function::Templates(function) => function.apply(first, rows),
         Function::Documents(function) => function.apply(first, rows),
         Function::Window(function, frame) => function.apply(frame, rows),

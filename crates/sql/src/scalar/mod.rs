@@ -29,6 +29,7 @@ mod small_numerics;
 mod strings;
 mod sums;
 mod templates;
+mod unicode;
 mod volatile;
 mod window;
 
@@ -53,6 +54,7 @@ pub use self::patterns::Patterns;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
 pub use self::templates::Templates;
+pub use self::unicode::Unicode;
 pub use self::window::{Fold, Frame, Unit, WindowFunction};
 use crate::error::UNDEFINED_FUNCTION;
 use crate::value::Type;
@@ -146,6 +148,7 @@ pub enum Function {
     /// True, unless its argument says that the lower bound of a range is above the upper one. Then it fails.
     RangeInOrder,
     JsonPath(JsonPath),
+    Unicode(Unicode),
 }
 
 impl Function {
@@ -159,6 +162,7 @@ impl Function {
                 | Self::Local(_)
                 | Self::Strings(_)
                 | Self::Patterns(_)
+                | Self::Unicode(_)
         ) && self != Self::Strings(Strings::Join)
     }
 }
@@ -501,11 +505,14 @@ impl Scalar {
         use Function::*;
         let safe = match &self.node {
             Node::Column(_) | Node::Literal(_) | Node::Call(OrNull, _) => true,
-            Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
+            Node::Call(Cast, from) => {
+                from[0].ty == self.ty && self.ty.is_collatable() || cast::is_safe(from[0].ty, self.ty)
+            }
             Node::Call(Strings(self::Strings::Like), arguments) => {
                 arguments[1].as_literal().flatten().is_some_and(|pattern| !like::ends_in_escape(pattern))
             }
             Node::Call(Strings(function), _) => matches!(function, self::Strings::Lower | self::Strings::Length),
+            Node::Call(Unicode(function), _) => matches!(function, self::Unicode::Lower | self::Unicode::Collate),
             Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::semantics::TIME_ZONES;
+use seamline_core::semantics::{TIME_ZONES, UNICODE};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -18,6 +18,7 @@ impl Scalar {
             let Node::Call(function, arguments) = node else { continue };
             parts.insert(format!("function {}", name(function)));
             parts.extend(looks_up_zones(function, *ty, arguments).then(|| TIME_ZONES.into()));
+            parts.extend(matches!(function, Function::Unicode(_)).then(|| UNICODE.into()));
             pending.extend(arguments);
         }
         parts

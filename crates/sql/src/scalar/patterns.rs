@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::regex::{Flags, Regex, Wanted};
 use crate::value::array;
+use crate::value::letters::Ctype;
 use crate::value::rows::{Output, Rows, check_value, reader};
 
 /// Each takes a text, a pattern, and last its flags.
@@ -28,20 +29,21 @@ pub enum Patterns {
 }
 
 impl Patterns {
-    pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
+    pub(super) fn apply<'a>(self, ctype: Ctype, rows: Rows<'a>) -> Result<ArrayRef> {
         match self {
-            Self::IsMatch => self.each(rows, Wanted::Existence, |regex, text, _, _| Ok(Some(regex.is_match(text)))),
+            Self::IsMatch => {
+                self.each(ctype, rows, Wanted::Existence, |regex, text, _, _| Ok(Some(regex.is_match(text))))
+            }
             Self::Count => {
-                self.each(rows, Wanted::Range, |regex, text, _, _| Ok(Some(all(regex, text).count() as i32)))
+                self.each(ctype, rows, Wanted::Range, |regex, text, _, _| Ok(Some(all(regex, text).count() as i32)))
             }
-            Self::First => {
-                self.each(rows, Wanted::Range, |regex, text, _, _| Ok(all(regex, text).next().map(|it| &text[it])))
-            }
-            Self::Split => self.each(rows, Wanted::Range, |regex, text, _, _| split(regex, text).map(Some)),
-            Self::Groups => self.each(rows, Wanted::Groups, |regex, text, _, _| {
+            Self::First => self
+                .each(ctype, rows, Wanted::Range, |regex, text, _, _| Ok(all(regex, text).next().map(|it| &text[it]))),
+            Self::Split => self.each(ctype, rows, Wanted::Range, |regex, text, _, _| split(regex, text).map(Some)),
+            Self::Groups => self.each(ctype, rows, Wanted::Groups, |regex, text, _, _| {
                 regex.find(text, 0).map(|(found, _)| groups(regex, text, found)).transpose()
             }),
-            Self::Matches => self.each(rows, Wanted::Groups, |regex, text, _, flags| {
+            Self::Matches => self.each(ctype, rows, Wanted::Groups, |regex, text, _, flags| {
                 let mut from = Some(0);
                 let next = || {
                     let (found, next) = regex.find(text, from?)?;
@@ -50,7 +52,7 @@ impl Patterns {
                 };
                 array::try_join(std::iter::from_fn(next)).map(Some)
             }),
-            Self::Replace => self.each(rows, Wanted::Groups, |regex, text, with, flags| {
+            Self::Replace => self.each(ctype, rows, Wanted::Groups, |regex, text, with, flags| {
                 replace(regex, text, with, flags.is_global).map(Some)
             }),
         }
@@ -60,6 +62,7 @@ impl Patterns {
     /// changes, and a bad one fails only the rows that reach it.
     fn each<'a, R: Output>(
         self,
+        ctype: Ctype,
         rows: Rows<'a>,
         wanted: Wanted,
         f: impl Fn(&mut Regex, &'a str, &'a str, Flags) -> Result<Option<R>>,
@@ -79,7 +82,7 @@ impl Patterns {
                         SqlState::INVALID_ARGUMENT.error("this function does not support the \"global\" option")
                     );
                 }
-                last = Some((source, flags, Regex::new(source.0, flags, wanted)?));
+                last = Some((source, flags, Regex::new(source.0, flags, ctype, wanted)?));
             }
             let (_, flags, regex) = last.as_mut().expect("a pattern");
             f(regex, text, third, *flags)

@@ -81,7 +81,8 @@ pub(super) fn most_bytes(text: &str) -> usize {
 fn unknown_case(c: char) -> Error {
     SqlState::NOT_SUPPORTED.error(format!(
         "the case and class of \"{c}\" in a followed table's collation are not supported; \
-         create the table with the option collation = 'C' to use those of the C collation"
+         write COLLATE \"C.utf8\" to use Unicode's, or create the table with the option collation = 'C' to use those of \
+         the C collation"
     ))
 }
 

@@ -12,6 +12,7 @@ mod foreign;
 mod interval;
 pub mod json;
 mod key;
+pub(crate) mod letters;
 mod local;
 mod numeric;
 pub mod rows;

@@ -1,7 +1,7 @@
 //! The files in `cases/`: a statement on each line, and after it what it gives.
 //!
 //! Lines that start with `>` are PostgreSQL's own answers. To record them again, or for new statements, run with
-//! `RECORD_FROM="host=127.0.0.1 user=postgres"`, naming a scratch PostgreSQL 15 in the `C` locale. Lines that start
+//! `RECORD_FROM="host=127.0.0.1 user=postgres"`, naming a scratch PostgreSQL 15 in the `C.utf8` locale. Lines that start
 //! with `!` are written by hand, where Seamline is meant to differ.
 //!
 //! Each query is also tried as a view, which must give the same answer or be refused. In the files of `ALL_VIEWS`, none may be.

@@ -31,6 +31,7 @@ use seamline_core::{Result, SqlState};
 pub(super) use self::coerce::Value;
 pub use self::coerce::sql_type;
 use self::operator::as_comparison;
+use super::collation::Collation;
 use super::{Binder, Parameter, bounded_value};
 use crate::error::{TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
 use crate::scalar::{Comparison, Function, Patterns, Scalar};
@@ -266,17 +267,12 @@ impl Binder<'_> {
             Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 self.named("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|it| &**it))
             }
-            Expr::Collate { expr, collation }
-                if matches!(
-                    collation.to_string().trim_start_matches("pg_catalog."),
-                    "\"C\"" | "\"POSIX\"" | "\"default\"" | "default"
-                ) =>
-            {
-                let (value, is_default) = (self.scalar(expr)?, collation.to_string().contains("default"));
+            Expr::Collate { expr, collation } if let Some(collation) = Collation::named(collation) => {
+                let value = self.scalar(expr)?;
                 if !value.ty.is_collatable() {
                     return Err(TYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty)));
                 }
-                self.collate(value, is_default)
+                self.collate(value, collation)
             }
             Expr::Extract { field, expr, .. } => {
                 let arguments = vec![
@@ -488,7 +484,7 @@ pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
 /// What to call an expression that we lack.
 fn construct(expr: &Expr) -> &'static str {
     match expr {
-        Expr::Collate { .. } => "COLLATE other than \"C\"",
+        Expr::Collate { .. } => "COLLATE other than \"C\" and \"C.utf8\"",
         Expr::Tuple(_) => "a row as a value",
         _ => "this kind of expression",
     }

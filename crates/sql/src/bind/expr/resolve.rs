@@ -183,9 +183,10 @@ impl Binder<'_> {
         if let Some(guarded) = self.guard_part(function, &arguments, gives) {
             return Ok(guarded);
         }
-        let arguments = self.guard_collation(function, arguments);
+        let twin = self.in_unicode(function, &arguments);
+        let arguments = if twin.is_some() { arguments } else { self.guard_collation(function, arguments) };
         let arguments = self.guard_encoding(function, arguments);
-        self.call_in_zone(function, arguments, gives)
+        self.call_in_zone(twin.unwrap_or(function), arguments, gives)
     }
 
     fn converted(&mut self, arguments: Vec<Value>, signature: &Signature) -> Result<Vec<Scalar>> {

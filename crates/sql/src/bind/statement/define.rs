@@ -22,6 +22,7 @@ use seamline_core::{RelationId, Result, SqlState};
 
 use super::expiry::take_expiry;
 use super::index_key;
+use crate::bind::collation::Collation;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, MAX_COLUMNS, Scope, Zones, shown_columns};
@@ -198,7 +199,7 @@ impl<'a> Binder<'a> {
                 ColumnOption::Generated { .. } => {
                     return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
                 }
-                ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
+                ColumnOption::Collation(collation) if Collation::named(collation).is_some() => {}
                 other => return Err(unsupported(other)),
             }
         }

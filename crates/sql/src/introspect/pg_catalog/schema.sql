@@ -65,7 +65,7 @@ CREATE TABLE pg_catalog.pg_database (
     oid oid DEFAULT '5', datname text DEFAULT 'seamline', datdba oid DEFAULT '10', encoding int DEFAULT '6',
     datlocprovider text DEFAULT 'c', datistemplate bool DEFAULT 'f', datallowconn bool DEFAULT 't',
     datconnlimit int DEFAULT '-1', dattablespace oid DEFAULT '0', datcollate text DEFAULT 'C',
-    datctype text DEFAULT 'C', daticulocale text, datacl text[]
+    datctype text DEFAULT 'C.utf8', daticulocale text, datacl text[]
 );
 
 CREATE TABLE pg_catalog.pg_roles (

@@ -11,7 +11,7 @@ use regex_syntax::hir::{Hir, Repetition};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
-use super::automaton::{Automaton, Scan};
+use super::automaton::{Automaton, Compiler, Scan};
 use super::parse::{Atom, Branches, Piece};
 
 /// The range of the whole match, and then of each group.
@@ -105,7 +105,7 @@ pub struct Part {
 }
 
 /// Builds divisions, within the bytes that the pattern's automata may still take.
-pub struct Builder<'a>(pub &'a mut usize);
+pub struct Builder<'a>(pub &'a mut Compiler);
 
 impl Builder<'_> {
     #[recursive]
@@ -167,12 +167,12 @@ impl Builder<'_> {
     }
 
     fn part(&mut self, hir: &Hir, traits: Traits, division: Division) -> Result<Part> {
-        let automaton = Automaton::new(hir, Scan::Anchored, self.0)?;
+        let automaton = self.0.compile(hir, Scan::Anchored)?;
         Ok(Part { automaton, is_lazy: traits.is_greedy == Some(false), division })
     }
 
     fn pair(&mut self, first: Part, rest_hir: &Hir, rest: Division) -> Result<Division> {
-        let rest_reversed = Box::new(Automaton::new(rest_hir, Scan::Reverse, self.0)?);
+        let rest_reversed = Box::new(self.0.compile(rest_hir, Scan::Reverse)?);
         Ok(Division::Sequence { first: Box::new(first), rest_reversed, rest: Box::new(rest) })
     }
 }
@@ -180,7 +180,7 @@ impl Builder<'_> {
 impl Division {
     /// Sets the `captures` within `range`, which matches.
     #[recursive]
-    pub fn divide(&mut self, text: &[u8], range: Range<usize>, captures: &mut Captures) {
+    pub fn divide(&mut self, text: &str, range: Range<usize>, captures: &mut Captures) {
         match self {
             Self::None => {}
             Self::Group(number, inner) => {
@@ -209,7 +209,7 @@ impl Division {
 
 impl Part {
     /// Where a match that starts with `range` may end, the most preferred last.
-    fn ends(&mut self, text: &[u8], range: Range<usize>) -> Vec<u32> {
+    fn ends(&mut self, text: &str, range: Range<usize>) -> Vec<u32> {
         let mut ends = self.automaton.all(text, range);
         if self.is_lazy {
             ends.reverse();
@@ -218,7 +218,7 @@ impl Part {
     }
 
     /// Where the last of at most `max` repetitions that fill `range` starts. Only an empty range has an empty one.
-    fn last_repetition(&mut self, text: &[u8], range: Range<usize>, max: Option<u32>) -> Option<usize> {
+    fn last_repetition(&mut self, text: &str, range: Range<usize>, max: Option<u32>) -> Option<usize> {
         if range.is_empty() {
             return (!self.is_lazy && self.automaton.matches(text, range.clone())).then_some(range.start);
         }

@@ -1,36 +1,21 @@
-//! PostgreSQL's syntax of regular expressions, in the `C` collation: only ASCII characters have a class or a case.
+//! PostgreSQL's syntax of regular expressions.
 
 use recursive::recursive;
-use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, Look};
+use regex_syntax::hir::{Class, ClassUnicode, Hir, Look};
 use seamline_core::{Error, Result, SqlState};
 
 use crate::error::{INVALID_REGEX, LIMIT_EXCEEDED, unsupported};
+use crate::value::letters::{Ctype, range};
 use crate::value::time::Cursor;
 
 /// The most bytes of a pattern. Its tree takes a few hundred times as many.
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 /// The most parentheses within one another.
 const MAX_DEPTH: usize = 100;
+/// The most ranges of characters in a pattern's classes. A `\w` has some 700.
+const MAX_CLASS_RANGES: usize = 1 << 20;
 /// The greatest count in `{m,n}`.
 const MAX_COUNT: u32 = 255;
-
-/// Each class, as the first and the last character of each of its ranges.
-const CLASSES: [(&str, &str); 14] = [
-    ("alnum", "09AZaz"),
-    ("alpha", "AZaz"),
-    ("ascii", "\0\x7f"),
-    ("blank", "\t\t  "),
-    ("cntrl", "\0\x1f\x7f\u{9f}"),
-    ("digit", "09"),
-    ("graph", "!~"),
-    ("lower", "az"),
-    ("print", " ~"),
-    ("punct", "!/:@[`{~"),
-    ("space", "\t\r  "),
-    ("upper", "AZ"),
-    ("word", "09AZ__az"),
-    ("xdigit", "09AFaf"),
-];
 
 /// Alternatives, each a sequence.
 pub type Branches = Vec<Vec<Piece>>;
@@ -104,33 +89,35 @@ pub fn too_complex() -> Error {
     LIMIT_EXCEEDED.error("regular expression is too complex")
 }
 
-/// A pattern's tree, and how many groups it has.
-pub fn parse(pattern: &str, flags: Flags) -> Result<(Branches, usize)> {
+pub struct Parsed {
+    pub branches: Branches,
+    /// How many groups capture.
+    pub groups: usize,
+    /// Whether it has a word's boundary, or a named class that goes beyond ASCII.
+    pub has_letters: bool,
+}
+
+pub fn parse(pattern: &str, flags: Flags, ctype: Ctype) -> Result<Parsed> {
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(too_complex());
     } else if flags.is_literal && (flags.stops_at_newline || flags.anchors_at_newline) {
         return Err(invalid("a literal pattern has no lines"));
     }
-    let mut parser = Parser { rest: Cursor(pattern), flags, groups: 0 };
+    let mut parser = Parser { rest: Cursor(pattern), flags, ctype, groups: 0, has_letters: false, class_ranges: 0 };
     parser.options()?;
     if parser.flags.is_literal {
-        return Ok((vec![parser.rest.0.chars().map(|c| once(Atom::Simple(parser.character(c)))).collect()], 0));
+        let branches = vec![parser.rest.0.chars().map(|c| once(Atom::Simple(parser.character(c)))).collect()];
+        return Ok(Parsed { branches, groups: 0, has_letters: false });
     }
     let branches = parser.branches(0)?;
-    if parser.rest.0.is_empty() { Ok((branches, parser.groups)) } else { Err(invalid("parentheses () not balanced")) }
+    match parser.rest.0.is_empty() {
+        true => Ok(Parsed { branches, groups: parser.groups, has_letters: parser.has_letters }),
+        false => Err(invalid("parentheses () not balanced")),
+    }
 }
 
 fn once(atom: Atom) -> Piece {
     Piece { atom, min: 1, max: Some(1), is_greedy: None }
-}
-
-fn range(first: char, last: char) -> ClassUnicode {
-    ClassUnicode::new([ClassUnicodeRange::new(first, last)])
-}
-
-fn named_class(name: &str) -> Option<ClassUnicode> {
-    let ends = Vec::from_iter(CLASSES.iter().find(|class| class.0 == name)?.1.chars());
-    Some(ClassUnicode::new(ends.chunks(2).map(|ends| ClassUnicodeRange::new(ends[0], ends[1]))))
 }
 
 /// What an escape, or an item in brackets, stands for.
@@ -143,7 +130,11 @@ enum Item {
 struct Parser<'a> {
     rest: Cursor<'a>,
     flags: Flags,
+    ctype: Ctype,
     groups: usize,
+    has_letters: bool,
+    /// How many ranges its classes have so far.
+    class_ranges: usize,
 }
 
 impl Parser<'_> {
@@ -177,6 +168,7 @@ impl Parser<'_> {
         while self.rest.peek().is_some_and(|next| next != b')') {
             match self.rest.eat("|") {
                 true => branches.push(Vec::new()),
+                false if self.class_ranges > MAX_CLASS_RANGES => return Err(too_complex()),
                 false => branches.last_mut().expect("a branch").push(self.piece(depth)?),
             }
         }
@@ -188,19 +180,18 @@ impl Parser<'_> {
     }
 
     fn piece(&mut self, depth: usize) -> Result<Piece> {
-        let anchor = |look| Ok(once(Atom::Simple(Hir::look(look))));
         let (by_line, is_at_bound) = (self.flags.anchors_at_newline, self.is_at_bound());
         let atom = match self.next().expect("a character") {
             c if is_at_bound || "*+?".contains(c) => return Err(invalid("quantifier operand invalid")),
-            '^' => return anchor(if by_line { Look::StartLF } else { Look::Start }),
-            '$' => return anchor(if by_line { Look::EndLF } else { Look::End }),
-            '[' if self.rest.eat("[:<:]]") => return anchor(Look::WordStartAscii),
-            '[' if self.rest.eat("[:>:]]") => return anchor(Look::WordEndAscii),
+            '^' => return self.anchor(if by_line { Look::StartLF } else { Look::Start }),
+            '$' => return self.anchor(if by_line { Look::EndLF } else { Look::End }),
+            '[' if self.rest.eat("[:<:]]") => return self.anchor(Look::WordStartAscii),
+            '[' if self.rest.eat("[:>:]]") => return self.anchor(Look::WordEndAscii),
             '[' => Atom::Simple(self.brackets()?),
             '.' => Atom::Simple(self.class(ClassUnicode::empty(), true)),
             '(' => self.group(depth + 1)?,
             '\\' => match self.escape()? {
-                Item::Anchor(look) => return anchor(look),
+                Item::Anchor(look) => return self.anchor(look),
                 Item::Character(c) => Atom::Simple(self.character(c)),
                 Item::Class(class) => Atom::Simple(self.class(class, false)),
             },
@@ -215,6 +206,12 @@ impl Parser<'_> {
             _ => return Ok(once(atom)),
         };
         Ok(Piece { atom, min, max, is_greedy: Some(!self.rest.eat("?")).filter(|_| is_range) })
+    }
+
+    fn anchor(&mut self, look: Look) -> Result<Piece> {
+        let anchor = Hir::look(look);
+        self.has_letters |= anchor.properties().look_set().contains_word();
+        Ok(once(Atom::Simple(anchor)))
     }
 
     /// `{m}`, `{m,}` or `{m,n}`, and whether it has the comma.
@@ -245,7 +242,7 @@ impl Parser<'_> {
         let bad = || invalid("invalid escape \\ sequence");
         Ok(match self.next().ok_or_else(bad)? {
             c if let Some(at) = "dswDSW".find(c) => {
-                let mut class = named_class(["digit", "space", "word"][at % 3]).expect("a class");
+                let mut class = self.named_class(["digit", "space", "word"][at % 3]).expect("a class");
                 if c.is_ascii_uppercase() {
                     class.negate();
                 }
@@ -278,14 +275,15 @@ impl Parser<'_> {
             }
             all.union(&match self.item()? {
                 Item::Character(first) if is_at_dash(self) => match self.next().map(|_| self.item()).transpose()? {
-                    Some(Item::Character(last)) if first <= last => range(first, last),
+                    Some(Item::Character(last)) if first <= last => self.range(first, last),
                     _ => return Err(invalid("invalid character range")),
                 },
-                Item::Character(c) => range(c, c),
+                Item::Character(c) => self.range(c, c),
                 Item::Class(class) => class,
                 Item::Anchor(_) => return Err(invalid("invalid escape \\ sequence")),
             });
         }
+        self.class_ranges += all.ranges().len();
         Ok(self.class(all, is_negated))
     }
 
@@ -297,23 +295,30 @@ impl Parser<'_> {
             '[' if self.rest.eat(":") => {
                 let name;
                 (name, self.rest.0) = self.rest.0.split_once(":]").ok_or_else(unbalanced)?;
-                named_class(name).map(Item::Class).ok_or_else(|| invalid("invalid character class"))
+                self.named_class(name).map(Item::Class).ok_or_else(|| invalid("invalid character class"))
             }
             c => Ok(Item::Character(c)),
         }
     }
 
     fn character(&self, c: char) -> Hir {
-        self.class(range(c, c), false)
+        self.class(self.range(c, c), false)
+    }
+
+    /// The characters that match one from `first` to `last`.
+    fn range(&self, first: char, last: char) -> ClassUnicode {
+        if self.flags.ignores_case { self.ctype.in_any_case(range(first, last)) } else { range(first, last) }
+    }
+
+    fn named_class(&mut self, name: &str) -> Option<ClassUnicode> {
+        let is_any_letter = self.flags.ignores_case && ["lower", "upper"].contains(&name);
+        let class = self.ctype.class(if is_any_letter { "alpha" } else { name })?;
+        self.has_letters |= !class.is_ascii();
+        self.class_ranges += class.ranges().len();
+        Some(class)
     }
 
     fn class(&self, mut class: ClassUnicode, is_negated: bool) -> Hir {
-        if self.flags.ignores_case {
-            let mut letters = named_class("alpha").expect("a class");
-            letters.intersect(&class);
-            let other_case = |c: char| char::from(c as u8 ^ 0x20);
-            letters.iter().for_each(|it| class.union(&range(other_case(it.start()), other_case(it.end()))));
-        }
         if is_negated {
             if self.flags.stops_at_newline {
                 class.union(&range('\n', '\n'));

@@ -1,0 +1,149 @@
+"""Letters outside ASCII have the case and the classes that PostgreSQL gives them in `C.utf8`, but under `COLLATE "C"`."""
+
+import itertools
+
+import pytest
+
+from harness import Upstream, patiently, until
+from harness.following import agree
+from harness.releases import release_of_format_30
+
+WORDS = [
+    "Montréal",
+    "SÃO PAULO",
+    "straße 5",
+    "İstanbul ıI",
+    "ΟΔΟΣ οδός",
+    "ǆ ǅ Ǆ",
+    "ᾳ ᾀ",
+    "Жук-жук",
+    "東京 tōkyō",
+    "é\u00a0é\u2003é",
+    "😀x",
+    "",
+]
+CALLS = [
+    "upper({w})",
+    "lower({w})",
+    "initcap({w})",
+    "{w} ILIKE '%MONTRÉAL%'",
+    "{w} NOT ILIKE 'são%'",
+    "{w} ILIKE 'οδο_ %'",
+    "{w} ~* 'RÉAL|ж'",
+    "{w} ~* '^[à-ÿa-z ]+$'",
+    r"{w} ~ '^\w+$'",
+    r"{w} ~ '\mal\M'",
+    r"{w} SIMILAR TO '[[:alpha:]]+'",
+    r"regexp_replace({w}, '\y(\w)(\w*)', '<\2\1>', 'g')",
+    r"regexp_split_to_array({w}, '\s+|\W')",
+    r"regexp_match({w}, '([[:upper:]]+)([^[:upper:]]*?)\M')",
+    r"regexp_count({w}, '\w{{1,255}}')",
+    "substring({w} FROM '[[:lower:]]{{3,}}')",
+]
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=1)
+
+
+def fill(sql, collation=""):
+    sql(f"CREATE TABLE t (id int PRIMARY KEY, w text {collation})")
+    sql("INSERT INTO t VALUES " + ", ".join(f"({id}, '{word}')" for id, word in enumerate(WORDS)))
+
+
+def query(text, relation="t"):
+    return f"SELECT id, {', '.join(f'{call.format(w=text)} AS c{at}' for at, call in enumerate(CALLS))} FROM {relation}"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "w",
+        "'Montréal'",
+        '(w COLLATE "C")',
+        "('Montréal' COLLATE \"C\")",
+        '(w::text COLLATE "POSIX" || id)',
+        '(w COLLATE "C.utf8")',
+        '((w COLLATE "C") COLLATE "default")',
+        "w::name",
+    ],
+)
+def test_case_and_classes_are_postgresqls(oracle, text):
+    fill(oracle.run)
+    oracle.same_as_read_and_view(query(text))
+
+
+def test_a_collation_passes_through_subqueries_and_plain_views(oracle):
+    fill(oracle.run)
+    oracle.run('CREATE VIEW plain AS SELECT id, w COLLATE "C" AS c, w FROM t')
+    oracle.same_as_read_and_view(query("c", "plain"))
+    oracle.same_as_read_and_view(query("w", "plain"))
+    oracle.same_as_read_and_view('SELECT upper(max(w COLLATE "C")), upper(max(w)) FROM t WHERE id < 1')
+
+
+def test_each_character_has_postgresqls_case_and_classes(oracle):
+    """But for those that Unicode has added or changed since 2021, in which C libraries differ."""
+    classes = "alnum alpha blank cntrl digit graph lower print punct space upper word xdigit".split()
+    tests = ", ".join(f"c ~ '[[:{name}:]]' AS {name}_" for name in classes)
+    blocks = [
+        (1, 0x294),
+        (0x296, 0x362),
+        (0x370, 0x52F),
+        (0x1E00, 0x1FFF),
+        (0x2000, 0x2064),
+        (0x3000, 0x3096),
+        (0x660, 0x669),
+    ]
+    changed = f"{0x19B}, {0x264}"
+    for first, last in blocks:
+        characters = f"SELECT chr(n) AS c FROM generate_series({first}, {last}) n WHERE n NOT IN ({changed})"
+        oracle.same(f"SELECT c, upper(c), lower(c), initcap(c || 'A'), {tests} FROM ({characters}) s")
+
+
+def test_word_boundaries_are_postgresqls(oracle):
+    texts = ["".join(letters) for letters in itertools.product("aé 東\n", repeat=3)]
+    patterns = [r"\y", r"\m.", r".\M", r"(?n)^\w", r"\yé+\y", r"(\w*?)(\W|é)\y", r"(?i)\mÉ", r"[^é]\y.", r"\S\y\s"]
+    oracle.run("CREATE TABLE t (w text)", "INSERT INTO t VALUES " + ", ".join(f"('{text}')" for text in texts))
+    for pattern in patterns:
+        oracle.same(f"SELECT w, regexp_replace(w, '{pattern}', '<\\&>', 'g'), regexp_match(w, '{pattern}') FROM t")
+
+
+def test_a_table_that_is_followed_in_c_keeps_upstreams_case(cluster, stack):
+    upstream = stack.enter_context(Upstream())
+    fill(upstream.sql)
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE own AS SELECT 'é' AS name")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    upstream.sql("CREATE VIEW v AS SELECT * FROM t")
+    agree(cluster, upstream, query("w"), query("w", "v"), query("'Montréal'"), query('(w COLLATE "C.utf8")'))
+    agree(cluster, upstream, "SELECT upper('é') AS early, (SELECT upper(min(w)) FROM t WHERE id = 0)")
+    beside = "SELECT upper(name) AS own, upper(w) FROM (SELECT name || '' AS name FROM own) o, t WHERE id = 0"
+    assert cluster.sql(beside) == [("É", "MONTRéAL")]
+
+
+def test_an_upgrade_builds_the_views_again_that_knew_only_ascii(launch):
+    with release_of_format_30():
+        cluster = launch(workers=1)
+    fill(cluster.sql)
+    views = {
+        "called": ("SELECT upper(w) FROM t WHERE id = 0", "MONTRÉAL"),
+        "matched": ("SELECT w FROM t WHERE w ILIKE 'MONTRÉAL'", "Montréal"),
+        "computed_at_creation": ("SELECT w FROM t WHERE w = upper('são paulo')", "SÃO PAULO"),
+        "classified": (r"SELECT w FROM t WHERE w ~ '^\w{8}$'", "Montréal"),
+        "in_c": ('SELECT upper(w COLLATE "C") FROM t WHERE id = 0', "MONTRéAL"),
+        "of_a_view": ("SELECT * FROM called", "MONTRÉAL"),
+        "kept": ("SELECT w FROM t WHERE w LIKE '%réal'", "Montréal"),
+    }
+    for name, (text, _) in views.items():
+        cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {text}")
+    # If the upgrade built this one again, it would never be ready.
+    cluster.sql("ALTER MATERIALIZED VIEW kept SET backfill_rate_limit = 0")
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    unfinished = "SELECT count(*) FROM seamline.views WHERE state <> 'ready'"
+    until(lambda: patiently(cluster.value, unfinished) == 0, "all views are built")
+    for name, (_, value) in views.items():
+        assert cluster.sql(f"SELECT * FROM {name}") == [(value,)], name
+    cluster.sql("DELETE FROM t")
+    assert [name for name in views if cluster.sql(f"SELECT * FROM {name}")] == []
