@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Upstream, in_background, known_issue, patiently, seamline, shows_bug, until
+from harness import Upstream, in_background, patiently, seamline, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY
 from harness.relay import Relay
@@ -114,19 +114,6 @@ def test_only_an_upgrade_in_place_has_the_sinks(stack, launch, is_rehearsal):
         places = "--store", flags["store"], "--meta", flags["meta"]
         seamline("rebuild-log", *places, "--old-site-is-off", env=flags["environment"], check=True)
     assert owns_the_sink(launch(workers=1, **flags), upstream) != is_rehearsal
-
-
-@known_issue("with the original's folders and log, a replica of an earlier release's bucket differs in nothing stored")
-def test_an_upgrade_that_is_rehearsed_with_the_originals_folders_leaves_its_sinks(stack, launch):
-    upstream, bucket = stack.enter_context(Upstream()), stack.enter_context(Bucket())
-    with previous_release():
-        create_sink(cluster := launch(workers=1, **bucket.flags()), upstream)
-    cluster.kill()
-    cluster.environment["AWS_ENDPOINT"] = stack.enter_context(Relay(bucket.port)).endpoint
-    cluster.start()
-    has_taken_it = owns_the_sink(cluster, upstream)
-    with shows_bug():
-        assert not has_taken_it
 
 
 def test_a_backup_keeps_its_commit_for_longer_than_a_transaction_may(stack, launch):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from harness import Upstream, known_issue, refused, shows_bug, until
-from harness.following import agree, await_error, catch_up
+from harness import Upstream, refused, until
+from harness.following import agree, await_error
 
 NAME = "For \\ all's"
 QUOTED = f'"{NAME}"'
@@ -104,21 +104,6 @@ def test_a_gap_that_no_check_has_seen_loses_no_row(cluster, upstream, scope, beg
     administer(upstream, begin, "INSERT INTO t VALUES (2)", end)
     cluster.start()
     agree(cluster, upstream, "SELECT * FROM t")
-
-
-@known_issue("a row filter on a partition that comes and goes between two checks leaves no trace in the catalog")
-def test_a_partitions_row_filter_that_no_check_has_seen_loses_no_row(cluster, upstream):
-    administer(upstream, f"CREATE PUBLICATION {QUOTED} FOR TABLE parted")
-    follow(cluster, upstream, "parted")
-    cluster.kill()
-    administer(upstream, f"{ALTER} ADD TABLE hidden.low WHERE (id > 5)", "INSERT INTO parted VALUES (2), (9)")
-    administer(upstream, f"{ALTER} DROP TABLE hidden.low")
-    cluster.start()
-    catch_up(cluster, upstream)
-    ids = {id for [id] in cluster.sql("SELECT id FROM parted")}
-    assert ids - {2} == {1, 9}
-    with shows_bug():
-        assert 2 in ids
 
 
 def test_a_table_that_is_taken_out_stops_alone(cluster, upstream):

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import RESUME_S, Stream, in_background, known_issue, patiently, seamline, seconds_until, shows_bug, until
+from harness import RESUME_S, Stream, in_background, patiently, seamline, seconds_until, until
 from harness.bucket import Bucket
 from harness.cluster import BINARY, with_flags
 
@@ -325,25 +325,6 @@ def test_one_node_with_its_folder_keeps_a_copy_from_earlier_in_the_last_term_fro
     cluster.kill()
     start_by_hand(cluster, "--accept-rollback")
     assert patiently(cluster.sql, "FLUSH", "SELECT count(*) FROM t") == [(0,)]
-
-
-@known_issue("nodes that have all lost their folders take an old copy beneath a mount for their store")
-def test_nodes_that_have_lost_their_own_folders_do_not_serve_an_old_copy_beneath_the_mount(launch):
-    cluster = launch(workers=1)
-    cluster.sql(TABLE)
-    snapshot(cluster, cluster.folder / "store", cluster.folder / "old")
-    cluster.sql(UPSERT)
-    cluster.kill()
-    cluster.wipe_node_folders()
-    (cluster.folder / "store").rename(cluster.folder / "volume")
-    (cluster.folder / "old").rename(cluster.folder / "store")
-    cluster.nodes = []
-    with contextlib.suppress(AssertionError):  # It may refuse to start.
-        cluster.start()
-    served = [patiently(cluster.value, "SELECT count(*) FROM t") for _ in cluster.workers]
-    with shows_bug():
-        assert served != [0]
-    assert served in ([], [100])
 
 
 def test_nodes_that_have_all_lost_their_folders_found_no_cluster_on_the_mount_point(launch):

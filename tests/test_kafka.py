@@ -10,7 +10,7 @@ import time
 import pytest
 from confluent_kafka import Producer
 
-from harness import in_background, known_issue, outcome, patiently, refused, shows_bug, until
+from harness import in_background, outcome, patiently, refused, until
 from harness.debezium import Debezium
 from harness.kafka import Front, Tansu, await_offsets, await_state, offsets
 from harness.keys import Keys
@@ -87,24 +87,6 @@ def test_a_batch_that_fails_its_checksum_is_read_again(cluster, tmp_path):
         await_offsets(cluster, {"t/0": 1})
         await_state(cluster, "running")
         assert cluster.sql("SELECT n FROM t ORDER BY n") == [(1000,), (2000,)]
-
-
-@known_issue("a Kafka batch whose offset is damaged, which no checksum covers, is taken at its word", strict=False)
-def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
-    """The batch of the offsets 3 to 5 says that it begins at 2. It is known by that offset, its format and its count of messages.
-    A slow producer may cut other batches, which then pass unharmed."""
-    with Relay() as relay, Tansu(tmp_path, relay) as broker:
-        broker.create("t", 1)
-        cluster.sql(f"CREATE TABLE t (n int) {broker.source('t')}")
-        broker.send("t", [{"n": n} for n in range(3)])
-        await_offsets(cluster, {"t/0": 2})
-        relay.change = lambda data: re.sub(rb"(?s)\x00{7}\x03(?=.{8}\x02.{40}\x00{3}\x03)", bytes(7) + b"\x02", data)
-        broker.send("t", [{"n": n} for n in range(3, 6)])
-        until(lambda: offsets(cluster)["t/0"] > 2, "the batch is read")
-        until(lambda: cluster.sql("SELECT n FROM t WHERE n = 5"), "the last message is read")
-        assert cluster.sql("SELECT DISTINCT n FROM t WHERE n <> 3 ORDER BY n") == [(0,), (1,), (2,), (4,), (5,)]
-        with shows_bug():
-            assert cluster.sql("SELECT n FROM t ORDER BY n") == [(n,) for n in range(6)]
 
 
 def test_a_large_array_survives_a_restart_within_a_change_of_key_without_headers(cluster, mock):

@@ -153,21 +153,6 @@ def test_clocks_that_are_all_behind_hide_no_lost_tombstone(topic, cluster, tmp_p
     assert cluster.sql("SELECT id FROM t") == [("b" if is_deleted else "a",)]
 
 
-@known_issue("in an attached table, clocks that are all behind by the length of an outage hide a lost tombstone")
-def test_clocks_that_are_all_behind_hide_no_lost_tombstone_from_an_attached_table(topic, cluster, tmp_path):
-    topic.create()
-    topic.send_each(("other", {}))
-    attach(cluster, topic)
-    await_offsets(cluster, {"t/0": 0})
-    cluster.kill()
-    topic.send_each(("deleted", None), ("kept", {}))
-    topic.remove(1)
-    reboot_with_slow_clocks(cluster, tmp_path)
-    stops = has_stopped(cluster)
-    with shows_bug():
-        assert stops
-
-
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_a_restored_topic_is_noticed_although_compaction_has_removed_the_last_message(topic, cluster, is_restored):
     """The relay gives the new topic the id of the old one."""

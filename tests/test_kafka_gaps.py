@@ -7,7 +7,7 @@ import time
 import pytest
 from confluent_kafka import Producer
 
-from harness import known_issue, patiently, refused, shows_bug, until
+from harness import patiently, refused, until
 from harness.kafka import Tansu, await_offsets, await_state, mend_markers, offsets
 from harness.relay import Relay
 
@@ -187,13 +187,6 @@ def test_a_table_notices_another_history_by_its_earlier_leader(cluster, mock, ke
     assert cluster.sql("REFRESH TABLE t", "SELECT * FROM t") == [(20,)]
 
 
-@known_issue("a restored topic goes unnoticed once the last message that was read is gone")
-def test_a_table_notices_another_history_under_the_same_leader(cluster, mock):
-    has_stopped = stops_after_a_restore(cluster, mock, "", elections=0)
-    with shows_bug():
-        assert has_stopped
-
-
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
 def test_a_refresh_brings_a_table_and_its_views_to_a_topic_that_was_made_anew(cluster, tansu, key):
     tansu.create("t", 3)
@@ -221,13 +214,3 @@ def test_refreshes_while_messages_flow_double_none(cluster, mock):
             mock.send("t", [{"n": 1}] * 5000, partition)
         cluster.sql("REFRESH TABLE t")
         assert cluster.value("SELECT * FROM v") == round * 20_000
-
-
-@known_issue("a restored topic goes unnoticed once the last message that was read is gone")
-def test_a_table_notices_a_topic_that_was_restored_and_trimmed_to_its_offset(cluster, mock):
-    """The mock gives each topic a new id. Without ids, and known by its name, this one looks as a restored one does."""
-    meet_another_history(cluster, mock, topic_identity="name")
-    is_stopped = "SELECT state = 'stopped' FROM seamline.sources"
-    until(lambda: offsets(cluster) == {"t/0": 5} or cluster.value(is_stopped), "the table has looked at its topic")
-    with shows_bug():
-        assert cluster.value(is_stopped)

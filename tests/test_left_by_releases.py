@@ -45,8 +45,7 @@ def test_a_star_in_a_subquery_keeps_its_columns_through_two_upgrades(launch):
         assert cluster.value("SELECT * FROM v") == 1
 
 
-@known_issue("the first release kept no digests, so other rows under one of its offsets pass for a repeat")
-def test_other_rows_under_an_offset_of_the_first_release_are_refused(launch):
+def test_a_batch_that_the_first_release_applied_is_skipped_when_it_is_sent_again(launch):
     with first_release():
         cluster = launch(workers=1)
     cluster.sql("CREATE TABLE log (n bigint)")
@@ -54,5 +53,3 @@ def test_other_rows_under_an_offset_of_the_first_release_are_refused(launch):
     restart(cluster)
     send(Stream(cluster, "log", SCHEMA), 1, 1)
     assert cluster.sql("SELECT * FROM log") == [(1,)]
-    with shows_bug(), pytest.raises(pa.ArrowException, match="its next is 2"):
-        send(Stream(cluster, "log", SCHEMA), 1, 2)

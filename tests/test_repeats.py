@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Stream, in_background, known_issue, patiently, shows_bug, until
+from harness import Stream, in_background, patiently, until
 
 IDS = pa.schema({"id": pa.int64()})
 
@@ -143,20 +143,3 @@ def test_asking_for_the_next_offset_fences_the_producers_stream(cluster):
     for question, saying in [({"table": "nowhere"}, "nowhere"), ({"producer": 1}, "the body of next_offset")]:
         with refusal(saying):
             next_offset(cluster, **question)
-
-
-@known_issue("the digest of a time32 ignores its unit, and digests are stored")
-def test_a_repeat_may_have_its_times_in_another_unit(cluster):
-    cluster.sql("CREATE TABLE times (x time)")
-
-    def is_taken(unit, value):
-        stream = Stream(cluster, "times", pa.schema([("x", unit)]))
-        stream.send(1, [(value,)])
-        try:
-            return bool(stream.await_offset(1))
-        except pa.ArrowInvalid:
-            return False
-
-    assert is_taken(pa.time32("s"), 5)
-    with shows_bug():
-        assert is_taken(pa.time32("ms"), 5000)

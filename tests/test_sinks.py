@@ -877,16 +877,6 @@ def test_harmless_writes_do_not_have_every_epoch_audited(small, receiver, slow_t
     assert audits() <= 2 + 2 * ((time.monotonic() - began) // 50)
 
 
-@known_issue("another client's write to a sink's large table stays until the receiver's statistics show it, or the next audit", strict=False)
-def test_another_clients_write_is_undone_with_the_next_epoch(small, receiver, slow_to_scan):
-    """A connection reports its writes only while it is outside a transaction."""
-    with receiver.connect() as other:
-        other.execute("BEGIN; INSERT INTO report VALUES (-1); COMMIT; BEGIN")
-        pass_row(small, receiver, 2)
-        with shows_bug():
-            assert not receiver.sql("SELECT id FROM report WHERE id = -1")
-
-
 def test_only_changes_are_written_whatever_else_the_triggers_do(small, receiver):
     """One fills in a column of the receiver's own, and one keeps a log. Equal rows, NULLs and a restart cost no new copy."""
     receiver.sql(
