@@ -9,7 +9,7 @@ not measured:
 - **Hold one write until `COMMIT`.** Atomic, but an `UPDATE` has no row count until it runs, and a second write is refused.
 - **Accept `BEGIN` and `ROLLBACK` and do nothing.** A rollback that undid nothing would be reported as done.
 - **At first: apply each write at once, and make the rollback that can't be honoured an error.** Nothing was hidden, but a
-  transfer whose second `UPDATE` failed was left half made. This remains as `atomic_blocks = off`.
+  transfer whose second `UPDATE` failed was left half made. This remained for a while as `atomic_blocks = off`, which only old programs used, and was then deleted.
 - **Then: hold the changes until `COMMIT`,** if they come to one write or one command, and refuse the rest.
 
 The `UPDATE`'s count was the obstacle. Counting at a snapshot and writing later would tell a client that locks optimistically

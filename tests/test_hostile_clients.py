@@ -113,7 +113,7 @@ def test_a_pipeline_does_not_wait_for_the_turn_that_it_has_itself(cluster):
     """An idle block fills the pool of large writes. The last insert goes outside it, and would be waited for 10 s."""
     cluster.sql("CREATE TABLE t (note text)")
     with cluster.connect() as idle, cluster.connect() as connection:
-        idle.execute("SET atomic_blocks = on; BEGIN")
+        idle.execute("BEGIN")
         idle.execute("INSERT INTO t SELECT repeat('x', 100000) FROM generate_series(1, 310)")
         began = time.monotonic()
         with connection.pipeline():

@@ -8,10 +8,11 @@ import time
 import psycopg
 import pytest
 
-from harness import PATIENCE_S, in_background, outcome
+from harness import PATIENCE_S, in_background, outcome, patiently, refused
 from harness.answers import rows
 from harness.oracle import tags
 from harness.pipelines import pipeline
+from harness.releases import release_of_format_30
 
 
 def serializable(cluster, worker, string):
@@ -156,45 +157,55 @@ def test_a_statement_that_could_run_at_once_keeps_the_reads_before_it(cluster):
         assert not commits_after(cluster, statements, "INSERT INTO q VALUES (1)"), between
         assert commits_after(cluster, statements, "FLUSH"), between
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 2 AS b"
-    assert commits_after(cluster, ["SELECT * FROM v", replace, "TRUNCATE q"], "FLUSH")
+    assert commits_after(cluster, ["SELECT * FROM v", "FLUSH", replace, "TRUNCATE q"], "FLUSH")
 
 
 @pytest.mark.parametrize(
-    "start, sqlstate",
+    "start",
     [
-        ("SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1", "40001"),
-        ("INSERT INTO archive SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1", "40001"),
-        ("SELECT * FROM q; SET atomic_blocks = off", "40001"),
-        ("SET atomic_blocks = off; INSERT INTO archive SELECT * FROM q", "40001"),
-        ("SELECT * FROM q; CREATE MATERIALIZED VIEW new AS SELECT * FROM q", "40000"),
-        ("SELECT * FROM q; CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 1", "40000"),
-        ("CREATE TABLE copy AS SELECT * FROM q; CREATE MATERIALIZED VIEW new AS SELECT * FROM copy", "40000"),
-        ("CREATE TABLE copy AS SELECT * FROM q; SELECT * FROM seamline.views", "40000"),
-        ("INSERT INTO archive SELECT * FROM q; SELECT * FROM v", "40000"),
+        "SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1",
+        "INSERT INTO archive SELECT * FROM q; CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT 1",
+        "INSERT INTO archive SELECT * FROM q; REFRESH MATERIALIZED VIEW v",
     ],
 )
-def test_only_a_flush_makes_a_string_forget_what_it_has_read(launch, start, sqlstate):
+def test_only_a_flush_makes_a_string_forget_what_it_has_read(launch, start):
+    """test_early_commits.py has the statements that would commit, and are refused."""
     cluster = launch(workers=1)
     cluster.sql("CREATE TABLE q (n int); CREATE TABLE archive (n int); CREATE TABLE unread (n int)")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM archive")
     for flush, written in ([], "q"), ([], "unread"), (["FLUSH"], "q"):
-        cluster.sql("DROP MATERIALIZED VIEW IF EXISTS new; DROP TABLE IF EXISTS copy; INSERT INTO q VALUES (1)")
+        cluster.sql("INSERT INTO q VALUES (1)")
         statements = [*start.split("; "), *flush, "TRUNCATE q"]
         with cluster.connect() as connection:
             connection.execute("SET default_transaction_isolation = serializable")
             pauses = {len(statements) - 2: functools.partial(cluster.sql, f"INSERT INTO {written} VALUES (2)")}
             told = pipeline(connection, statements, pauses)
         if (flush, written) == ([], "q"):
-            assert (told, rows(cluster, "SELECT * FROM q")) == (sqlstate, [(1,), (2,)])
+            assert (told, rows(cluster, "SELECT * FROM q")) == ("40001", [(1,), (2,)])
         else:
             assert isinstance(told, list) and not cluster.sql("SELECT * FROM q"), told
 
 
 def test_a_string_has_no_conflict_with_its_own_earlier_commit(cluster):
     cluster.sql("CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
-    turn = "SELECT * FROM t, v; INSERT INTO t SELECT * FROM v; "
+    turn = "SELECT * FROM t, v; INSERT INTO t SELECT * FROM v; FLUSH; "
     serializable(cluster, 0, turn * 3 + "ALTER TABLE t ADD m int; SELECT * FROM v; UPDATE t SET m = n")
     assert rows(cluster, "SELECT m FROM t") == [(0,), (1,), (2,)]
+
+
+def test_a_role_that_had_atomic_blocks_off_logs_in_and_has_atomic_blocks(launch):
+    with release_of_format_30():
+        cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)", "ALTER ROLE ALL SET atomic_blocks = off")
+    assert cluster.value("SHOW atomic_blocks") == "off"
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    assert cluster.sql("BEGIN", "INSERT INTO t VALUES (1)", "ROLLBACK", "SELECT * FROM t") == []
+    for statement in "SET atomic_blocks = off", "ALTER ROLE ALL SET atomic_blocks = off":
+        with refused("0A000", 'can only be "on"'):
+            cluster.sql(statement)
+    cluster.sql("ALTER ROLE ALL RESET atomic_blocks")
 
 
 @pytest.mark.parametrize("guard", ["IF NOT EXISTS", ""])

@@ -9,4 +9,5 @@
 - **Two faults of that fix,** from a tester of the fixes, a model.
   - *Write skew.* A commit to another table didn't check a changed view's reads. They are now repeated after the early commit, and every later one checks them. Still open: others' writes at that very commit, dropped, replaced and trailing views (renewing those gave a lone string `40000`), and tables that the string has made. Having every commit check all of their tables would close that, but leaves a string half committed whenever anybody writes to those.
   - *A needless `40000`.* After a lookup by a key's prefix, the overlay gave own rows outside it, and so the read was widened to the whole table. Both sides are now compared within the pins, for types whose equal values have equal bits. A new type of a column that the read doesn't test no longer widens it either.
+- **Since replaced** by [a refusal](../no-commit-after-a-read.md), as three kinds of read stayed unchecked.
 - **Tests.** `test_early_commits.py`.

@@ -87,7 +87,7 @@ impl Session {
         }
         if commit && self.block() != Block::Failed {
             self.transaction().block = Block::Outside;
-            self.release(false, interrupt).await?;
+            self.release(interrupt).await?;
             self.commit();
             return Ok(Response::Done("COMMIT".into()));
         }

@@ -97,7 +97,8 @@ impl Session {
         };
         let Ok(cancelled) = timeout(CANCEL_TIMEOUT, cancel).await else {
             let message = format!("{}, but the drop of table \"{name}\" is not confirmed", cause.message);
-            return Err(SqlState::OUTCOME_UNKNOWN.error(message)).inspect_err(|error| self.uncount(error));
+            self.uncount();
+            return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };
         let (outcome, snapshot) = cancelled?;
         let name = format!("table \"{name}\"");
@@ -106,7 +107,7 @@ impl Session {
             (Some(_), _) => return Ok(()),
             (None, _) => undone(cause, &name, &outcome.relations, None),
         };
-        self.uncount(&error);
+        self.uncount();
         Err(error)
     }
 
@@ -181,6 +182,9 @@ impl Session {
     /// it has. The string's other changes stay held, as another copy has just the rows that the table is to have anyway.
     pub(super) async fn recopy_for(&mut self, error: &Error, interrupt: &Interrupt) -> Result<bool> {
         let recopies = self.transaction().held.take_recopies(error);
+        if !recopies.is_empty() {
+            self.transaction().allow_early_commit(&error.message)?;
+        }
         for (id, command) in &recopies {
             let catalog = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
             self.command(command.clone(), interrupt).await?;

@@ -14,7 +14,7 @@ use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
 use super::recovery::persist;
-use super::{Block, Interrupt, Session};
+use super::{Interrupt, Session};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
@@ -49,17 +49,15 @@ impl Session {
         match interrupt.guard(self.await_backfill(view, name)).await {
             // The client hears the reason here, so nothing needs to stay behind to show it.
             Err(cause) if UNDOING.contains(&cause.state) => {
-                self.cancel_view(view, name, cause, has_displaced).await.inspect_err(|error| self.uncount(error))
+                self.cancel_view(view, name, cause, has_displaced).await.inspect_err(|_| self.uncount())
             }
             result => result,
         }
     }
 
-    /// Takes a `CREATE` that ends in this error off the statements that a rollback must warn of, if it has left no trace.
-    /// Outside a block, an error that says that it may have is warning enough.
-    pub(super) fn uncount(&mut self, error: &Error) {
-        let counts = error.state == SqlState::OUTCOME_UNKNOWN && self.block() != Block::Outside;
-        self.transaction().applied -= usize::from(!counts);
+    /// Takes a `CREATE` that has failed off the statements that a rollback must warn of. If it may have left a trace, its error says so.
+    pub(super) fn uncount(&mut self) {
+        self.transaction().applied -= 1;
     }
 
     /// Waits for the relation that `IF NOT EXISTS` has found, as for a new one. It is another statement's, so no error drops it.

@@ -7,19 +7,45 @@
 //!
 //! A statement that is alone and has no query needs none of this, as the rows' owners run it whole.
 //!
-//! Only a `FLUSH` or a `COMMIT` has a string's reads forgotten. At any other commit they become its [earlier reads](super::held::EarlierReads).
+//! Some statements need a commit in the middle of a string, such as a new view, or a read of a view whose table the string has changed.
+//! The statements after that commit could act on rows that were read before it, and that nothing checks any more: write skew. So:
+//!
+//! > Once an isolated string has read, it commits only at its end, or where its client asks for that with `FLUSH` or `COMMIT`.
+//!
+//! Any other statement that needs a commit is then [refused](Transaction::allow_early_commit), before anything is committed.
 
 use std::sync::Arc;
 
-use seamline_core::Result;
 use seamline_core::cluster::{Command, Snapshot};
+use seamline_core::{Result, SqlState};
 use seamline_sql::Statement;
 
-use super::held::builds_a_view;
+use super::held::{Held, builds_a_view};
 use super::pin::Pin;
+use super::transaction::Transaction;
 use super::{Block, Planned, Session};
 
+impl Transaction {
+    /// Refuses a statement that needs a commit in order to do `what`, if this transaction is isolated and has read.
+    pub fn allow_early_commit(&self, what: &str) -> Result<()> {
+        if !self.held.has_read {
+            return Ok(());
+        }
+        Err(SqlState::NOT_SUPPORTED.error(format!(
+            "a {} transaction that has read, updated or deleted rows cannot {what}, as that needs a commit in its middle. \
+             Put a FLUSH before this statement, which ends the transaction, or send it as a separate query",
+            self.isolation.to_uppercase()
+        )))
+    }
+}
+
 impl Session {
+    /// Refuses a statement that commits by itself in order to do `what`, unless that is the only commit of an isolated string that has read.
+    pub(super) fn allow_own_commit(&mut self, what: &str) -> Result<()> {
+        let is_only_commit = self.is_last && self.transaction().held.is_empty();
+        if is_only_commit { Ok(()) } else { self.transaction().allow_early_commit(what) }
+    }
+
     /// Whether the running statement shares an isolated transaction with others, which may write.
     pub(super) fn is_in_isolated_string(&mut self) -> bool {
         let may_write = self.block() == Block::Outside || !self.transaction().held.is_empty();
@@ -41,19 +67,21 @@ impl Session {
         if !(self.is_in_isolated_string() || is_outside && queries && writes) {
             return Ok(());
         }
-        if self.transaction().held.is_empty() && tag == "FLUSH" {
-            (self.transaction().held.reads, self.transaction().earlier_reads) = Default::default();
-        } else if self.transaction().held.is_empty() && builds_a_view(statement, snapshot.catalog()) {
-            Box::pin(self.set_reads_aside(snapshot.catalog())).await?;
-            if let Statement::CreateView(Command::Replace(view)) = statement
-                && let Some((old, _)) = snapshot.catalog().find(&view.name)
-            {
-                self.transaction().earlier_reads.reduce_to_tables(snapshot.catalog(), |id| id == old);
+        let is_new_view = builds_a_view(statement, snapshot.catalog());
+        if self.transaction().held.is_empty() && (tag == "FLUSH" || is_new_view) {
+            match statement {
+                // Others may have read the old view, and its replacement is committed without a check of this string's reads.
+                Statement::CreateView(Command::Replace(_)) => {
+                    self.transaction().allow_early_commit("replace a materialized view")?
+                }
+                Statement::CreateView(_) => self.allow_own_commit("create a materialized view")?,
+                _ => {}
             }
+            self.transaction().held = Held::default();
         }
         let (lifetime, transaction) = (self.settings.transaction_timeout(), self.transaction());
         if queries {
-            transaction.held.note_names(binding, transaction.savepoints_made);
+            transaction.held.note_query(binding, transaction.savepoints_made);
         } else if writes {
             transaction.held.reads.get_or_insert_default();
         }

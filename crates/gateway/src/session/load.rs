@@ -132,7 +132,7 @@ impl Session {
     pub async fn finish_load(&mut self, load: Load, interrupt: &Interrupt) -> Result<u64> {
         let (rows, is_held) = (load.rows, self.holds_changes());
         interrupt.guard(self.hold_load(load)).await?;
-        if is_held { Ok(rows) } else { self.release(false, interrupt).await.map(|()| rows) }
+        if is_held { Ok(rows) } else { self.release(interrupt).await.map(|()| rows) }
     }
 
     /// Stages the rows of an `INSERT` that has outgrown its `claim`.

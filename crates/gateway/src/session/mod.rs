@@ -318,7 +318,7 @@ impl Session {
         }
         let is_short = parsed.is_short(&parameters);
         let (Planned { statement, binding, rows }, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
-        let (is_held, is_in_block) = (self.holds_changes(), self.holds_changes() && self.block() == Block::Open);
+        let (is_held, is_in_block) = (self.holds_changes(), self.block() == Block::Open);
         // A pipeline of inserts shares one snapshot.
         if !is_held || !matches!(statement, Statement::Mutation(_) | Statement::Returning(_)) {
             self.recent = None;
@@ -625,8 +625,7 @@ impl Session {
     /// Whether the change of the statement that is running is held, until `COMMIT` or the end of the request.
     fn holds_changes(&self) -> bool {
         let (transaction, is_alone) = (self.transaction.as_ref(), self.is_last && self.block() != Block::Open);
-        let is_atomic = self.settings.atomic_blocks() || transaction.is_some_and(Transaction::is_isolated);
-        transaction.is_some_and(|it| !it.held.is_blank() || !it.earlier_reads.is_empty()) || is_atomic && !is_alone
+        transaction.is_some_and(|it| !it.held.is_blank()) || !is_alone
     }
 
     /// Whether a command is carried out even while changes are held.
@@ -802,6 +801,8 @@ impl Session {
         creates_temporary: bool,
         interrupt: &Interrupt,
     ) -> Result<T> {
+        // The commit of a transaction's held changes has taken its reads along, and so passes.
+        self.allow_own_commit("run a statement that takes effect at once")?;
         self.recent = None;
         self.transaction().unpin_string();
         // Until then, an interrupt is in time.
@@ -824,7 +825,7 @@ impl Session {
         // Outside a block, the error itself says that the outcome is unknown; inside, the rollback must too.
         if result.as_ref().err().is_none_or(|error| in_block && error.state == SqlState::OUTCOME_UNKNOWN) {
             if in_block && self.transaction().applied == 0 {
-                self.warn(WARNING.error("each statement commits by itself, and ROLLBACK will not undo this one"));
+                self.warn(WARNING.error("this statement has taken effect at once, and ROLLBACK will not undo it"));
             }
             self.transaction().applied += 1;
         }

@@ -60,7 +60,6 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     // Off because that result is of an older epoch, and may lack the client's own writes. Turn it on where a late
     // answer is better than a wait, as in a dashboard. journal/trailing.md says how that result is kept.
     ("allow_stale_reads", "off", Domain::Boolean),
-    ("atomic_blocks", "on", Domain::Boolean),
     // `other` scans each partition on a worker that doesn't own it, which exercises the replicas; the gain was not
     // measured. Off because the owner has the rows at hand. Turn it on to test that path. See journal/backfill-rule.md
     // and journal/testing-the-seam.md.
@@ -101,6 +100,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("transaction_timeout", "10min", Domain::PinTime),
     // What drivers and tools send or ask for. There are no functions, locks, policies or compiler for some of them to concern.
     ("application_name", "", Domain::Any),
+    ("atomic_blocks", "on", Domain::Only(&["on", "true"])),
     ("bytea_output", "hex", Domain::Only(&["hex"])),
     ("check_function_bodies", "on", Domain::Boolean),
     ("client_encoding", "UTF8", Domain::Only(&["utf8", "utf-8", "unicode"])),
@@ -253,10 +253,6 @@ impl Settings {
 
     pub fn zone(&self) -> Zone {
         Zone::of_session(self.value("timezone")).expect("checked as it was set")
-    }
-
-    pub fn atomic_blocks(&self) -> bool {
-        self.value("atomic_blocks") == "on"
     }
 
     pub fn allow_stale_reads(&self) -> bool {

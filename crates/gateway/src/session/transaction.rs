@@ -1,7 +1,7 @@
 //! A transaction's mode, its savepoints and its snapshot.
 //!
 //! One that only reads can have all its statements read one pinned commit. Changes are [`Held`] until the end. Where some are
-//! committed earlier, as with `atomic_blocks` off, the transaction counts those, and is never reported as rolled back.
+//! committed earlier, as by a `FLUSH` in a string, the transaction counts those, and is never reported as rolled back.
 //!
 //! As in PostgreSQL, every statement is in a transaction. Outside a block, that is an implicit one, which lasts for one
 //! request: a string of statements, or a pipeline up to its `Sync`.
@@ -16,7 +16,7 @@ use seamline_sql::{Control, Parsed, TransactionMode};
 use tokio::time::Instant;
 
 use super::Block;
-use super::held::{EarlierReads, Held};
+use super::held::Held;
 use super::pin::Pin;
 use super::settings::{Settings, on_or_off};
 
@@ -58,7 +58,6 @@ pub struct Transaction {
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
     pub held: Held,
-    pub earlier_reads: EarlierReads,
     pub savepoints: Vec<Savepoint>,
     /// How many savepoints it has made, with those that are gone. This dates its cursors and portals.
     pub savepoints_made: usize,
@@ -112,7 +111,6 @@ impl Transaction {
             settings_before: settings.clone(),
             pin: None,
             held: Held::default(),
-            earlier_reads: EarlierReads::default(),
             savepoints: Vec::new(),
             savepoints_made: 0,
         }
@@ -134,9 +132,10 @@ impl Transaction {
         }
     }
 
-    /// Lets go of a string's epoch at a commit, after which its statements are a transaction of their own.
+    /// Lets go of a string's epoch at a commit, after which its statements are a transaction of their own. One that still
+    /// holds its reads has not ended, and keeps their epoch.
     pub fn unpin_string(&mut self) {
-        if self.block == Block::Outside {
+        if self.block == Block::Outside && !self.held.has_read {
             self.pin = None;
         }
     }

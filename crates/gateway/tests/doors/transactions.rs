@@ -52,22 +52,23 @@ async fn a_pin_expires_while_its_client_is_idle() {
 #[tokio::test]
 async fn a_write_is_never_reported_as_rolled_back() {
     let (fake, client) = Fake::start(TABLE).await;
-    client.rows("SET atomic_blocks = off").await;
-    client.rows("BEGIN; INSERT INTO t VALUES (2)").await;
-    client.notice("will not undo").await;
+    assert_eq!(client.error("SET atomic_blocks = off").await, "0A000");
+
+    // The FLUSH commits the write that came before the block.
+    client.rows("INSERT INTO t VALUES (2); BEGIN; FLUSH").await;
     assert_eq!(client.error("ROLLBACK").await, "0A000");
 
-    client.error("BEGIN; INSERT INTO t VALUES (3); SELECT * FROM nowhere").await;
+    client.error("INSERT INTO t VALUES (3); BEGIN; FLUSH; INSERT INTO t VALUES (9); SELECT * FROM nowhere").await;
     assert_eq!(client.error("COMMIT").await, "0A000");
 
-    let error = client.sql.batch_execute("INSERT INTO t VALUES (4); SELECT * FROM nowhere").await.unwrap_err();
+    let error = client.sql.batch_execute("INSERT INTO t VALUES (4); FLUSH; SELECT * FROM nowhere").await.unwrap_err();
     assert!(error.as_db_error().unwrap().detail().unwrap().contains("not undone"));
     assert_eq!(client.rows(COUNT).await, ["4"]);
 
-    for (failure, rolls_back) in [(SqlState::UNAVAILABLE, true), (SqlState::OUTCOME_UNKNOWN, false)] {
+    for failure in [SqlState::UNAVAILABLE, SqlState::OUTCOME_UNKNOWN] {
+        client.rows("BEGIN; INSERT INTO t VALUES (5)").await;
         fake.state().write_failure = Some(failure);
-        assert_eq!(client.error("BEGIN; INSERT INTO t VALUES (5)").await, failure.as_str());
-        assert_eq!(client.run("ROLLBACK").await.is_ok(), rolls_back);
+        assert_eq!(client.error("COMMIT").await, failure.as_str());
     }
 }
 

@@ -86,7 +86,7 @@ impl Bulk {
 pub fn too_large() -> Error {
     SqlState::LIMIT_EXCEEDED.error(format!(
         "the transaction is too large: its rows may take {} MiB with this worker's --memory; split it, \
-         or SET atomic_blocks = off to commit each statement by itself",
+         or send each statement by itself, with autocommit",
         Claim::max_bytes() >> 20
     ))
 }

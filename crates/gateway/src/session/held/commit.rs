@@ -22,13 +22,11 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use super::bulk::too_large;
 use super::draft::Draft;
-use super::earlier_reads::Scope;
 use super::spill::Spill;
 use super::write_set::{Finished, WriteSet};
-use super::{Change, EarlierReads, Held, refusal};
+use super::{Change, Held, refusal};
 use crate::guard::{compute, out_of_line};
 use crate::session::load::Staging;
-use crate::session::recovery::persist;
 use crate::session::{Block, Interrupt, Session};
 
 /// Where the rows of a table go, in a transaction that has commands.
@@ -56,6 +54,12 @@ impl Held {
         }
         let writes = self.write_sets.get(&(table, self.origin(table).since));
         writes.zip(catalog.get(table)).map_or(Ok(()), |(writes, table)| check_planned_for(writes, table))
+    }
+
+    /// Whether its commit changes a `committed` relation, or that one's rows. `draft` is its [catalog](Self::catalog).
+    fn touches(&self, committed: &Catalog, draft: &Catalog, id: RelationId) -> bool {
+        let is_same = |it| draft.get(id).is_some_and(|now| Arc::ptr_eq(now, it) || now == it);
+        committed.get(id).is_some_and(|it| !it.is_staging && (!is_same(it) || self.has_changed(id)))
     }
 
     /// Whether the table of the write set with this key has been neither dropped nor truncated since.
@@ -98,7 +102,7 @@ impl Session {
     /// Commits the changes of a request that is about to end, unless they are a block's.
     pub async fn commit_request(&mut self, interrupt: &Interrupt) -> Result<()> {
         if self.block() == Block::Outside && self.transaction.as_ref().is_some_and(|it| !it.held.is_empty()) {
-            out_of_line(|| self.release(false, interrupt)).await
+            out_of_line(|| self.release(interrupt)).await
         } else {
             Ok(())
         }
@@ -111,39 +115,26 @@ impl Session {
         tag: &str,
         interrupt: &Interrupt,
     ) -> Result<()> {
-        let ends_checks = tag == "FLUSH" || self.is_last && ["SELECT", "CREATE MATERIALIZED VIEW"].contains(&tag);
         let Some(transaction) = self.transaction.as_mut().filter(|it| it.held.must_commit_for(&error)) else {
             return Err(error);
         };
         // A block takes along the changes of the string that began it. It can let go of them only while it has done nothing.
-        let has_read = transaction.pin.as_ref().is_some_and(|pin| pin.is_used);
-        if transaction.held.is_in_block || transaction.block != Block::Outside && has_read {
+        let has_used_pin = transaction.pin.as_ref().is_some_and(|pin| pin.is_used);
+        if transaction.held.is_in_block || transaction.block != Block::Outside && has_used_pin {
             return Err(if error.state == SqlState::POSTPONED { refusal(&error.message) } else { error });
+        }
+        if tag != "FLUSH" {
+            transaction.allow_early_commit(&error.message)?;
         }
         let block = std::mem::replace(&mut transaction.block, Block::Outside);
         transaction.pin = None;
-        let released = match ends_checks {
-            true => self.release(false, interrupt).await,
-            false => Box::pin(self.release_and_keep_reads(interrupt)).await,
-        };
+        let released = self.release(interrupt).await;
         self.transaction().block = block;
         released
     }
 
-    async fn release_and_keep_reads(&mut self, interrupt: &Interrupt) -> Result<()> {
-        let forecast = self.forecast(interrupt).await?;
-        self.release(true, interrupt).await?;
-        if let Some(forecast) = forecast {
-            let (earlier, cluster) = (self.transaction().earlier_reads.clone(), self.cluster.clone());
-            let renewing = async move { Ok(forecast.renew(earlier, persist(|| cluster.snapshot()).await?).await) };
-            self.transaction().earlier_reads = interrupt.guard(self.evaluate(renewing)).await?;
-        }
-        Ok(())
-    }
-
     /// Makes the changes that the transaction has held. It then holds none, whether or not that succeeds.
-    /// If this `is_early`, its string goes on, and keeps its reads.
-    pub(in crate::session) async fn release(&mut self, is_early: bool, interrupt: &Interrupt) -> Result<()> {
+    pub(in crate::session) async fn release(&mut self, interrupt: &Interrupt) -> Result<()> {
         let mut held = take(&mut self.transaction().held);
         if held.is_empty() {
             return Ok(());
@@ -155,8 +146,7 @@ impl Session {
                 writes.bulk().try_for_each(|bulk| bulk.dml.binding.check(&committed))?;
             }
         }
-        let (checks, checked, earlier_reads) =
-            interrupt.guard(self.checks_of_reads(&mut held, &committed, is_early)).await?;
+        let checks = interrupt.guard(self.checks_of_reads(&mut held, &committed)).await?;
         let outcome = match &held.changes[..] {
             [(_, Change::CreateView(command))] => self.create_view(command.clone(), interrupt).await,
             _ if held.commands == 0 => self.release_writes(&mut held, checks, committed, interrupt).await,
@@ -169,14 +159,8 @@ impl Session {
                 let message = format!("{}; but some of the statements before it have been committed", error.message);
                 return Err(SqlState::OUTCOME_UNKNOWN.error(message));
             }
-            Err(error) if error.state == SqlState::CONFLICT && !checked.is_empty() => {
-                let cluster = self.cluster.clone();
-                let explaining = async move { Err(checked.explain(error, cluster.snapshot().await?).await) };
-                return interrupt.guard(self.evaluate(explaining)).await;
-            }
             Err(error) => return Err(error),
         }
-        self.transaction().earlier_reads = earlier_reads;
         let name = |id| Some(held.draft.as_ref()?.catalog.get(id)?.name.clone());
         let sources =
             held.copied_tables().filter_map(|id| Some((name(id)?, id.provisional_place().is_some()))).collect();
@@ -186,45 +170,18 @@ impl Session {
         self.await_indexes(indexes, interrupt).await
     }
 
-    /// Has a string that holds no changes go on with a blank slate, but for the checks of what it has read.
-    pub(in crate::session) async fn set_reads_aside(&mut self, committed: &Arc<Catalog>) -> Result<()> {
-        let mut held = take(&mut self.transaction().held);
-        self.transaction().earlier_reads = self.checks_of_reads(&mut held, committed, true).await?.2;
-        Ok(())
-    }
-
     /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
-    /// others could have seen, might as well have run then. Also the earlier reads that it checks; and if its commit `is_early`,
-    /// what the later ones must.
-    async fn checks_of_reads(
-        &mut self,
-        held: &mut Held,
-        committed: &Arc<Catalog>,
-        is_early: bool,
-    ) -> Result<(Transaction, EarlierReads, EarlierReads)> {
-        let mut earlier = self.transaction().earlier_reads.clone();
-        if held.reads.is_none() && earlier.is_empty() {
-            return Ok(Default::default());
+    /// others could have seen, might as well have run then.
+    async fn checks_of_reads(&mut self, held: &mut Held, committed: &Arc<Catalog>) -> Result<Transaction> {
+        let Some(reads) = held.reads.take() else { return Ok(Transaction::default()) };
+        let catalog = held.catalog(committed).await?;
+        if reads.is_of_one_epoch() && !committed.iter().any(|(id, _)| held.touches(committed, &catalog, id)) {
+            return Ok(Transaction::default());
         }
-        let (reads, catalog) = (held.reads.take().unwrap_or_default(), held.catalog(committed).await?);
-        let is_touched = |id| held.touches(committed, &catalog, id);
-        let needs_checks = !reads.is_of_one_epoch() || committed.iter().any(|(id, _)| is_touched(id));
-        if !needs_checks && !is_early {
-            return Ok(Default::default());
-        }
-        let (mut reads, mut binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
-        let due = earlier.due(is_touched);
-        match is_early {
-            true => reads.iter().for_each(|seen| earlier.add(seen.clone(), Scope::AnyCommit, committed)),
-            false => earlier = EarlierReads::default(),
-        }
-        if !needs_checks {
-            return Ok((Transaction::default(), EarlierReads::default(), earlier));
-        }
-        due.add_to(&mut reads, &mut binding);
+        let (reads, binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
         let has_view = reads.iter().any(|it| committed.get(it.read.relation).is_some_and(|it| it.view().is_some()));
         let command = has_view.then(|| Box::new(self.with_rights(Command::Together(Vec::new()))));
-        Ok((Transaction { binding, reads, command, ..Transaction::default() }, due, earlier))
+        Ok(Transaction { binding, reads, command, ..Transaction::default() })
     }
 
     async fn release_writes(

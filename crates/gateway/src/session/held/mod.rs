@@ -10,8 +10,6 @@ mod columns;
 mod commit;
 mod dml;
 mod draft;
-mod earlier_reads;
-mod forecast;
 mod overlay;
 mod read_set;
 mod spill;
@@ -36,7 +34,6 @@ use self::bulk::too_large;
 use self::columns::stored_types;
 pub use self::draft::Change;
 use self::draft::{Draft, Origin};
-pub use self::earlier_reads::EarlierReads;
 use self::overlay::Overlay;
 use self::read_set::ReadSet;
 use self::spill::Spill;
@@ -60,6 +57,9 @@ pub struct Held {
     spills: BTreeMap<(RelationId, usize), Vec<Spill>>,
     /// What it has read, if it is [isolated](super::isolation). Nothing here tests for that in any other way.
     pub reads: Option<ReadSet>,
+    /// Whether any statement of an isolated transaction has queried a relation, or has searched a table for rows to change.
+    /// A [`bulk`] statement counts too, although it leaves nothing in the read set.
+    pub has_read: bool,
     /// The tables that have the rows of its `CREATE TABLE AS`.
     pub staging: Vec<Staging>,
     /// The tables whose sources it has created or changed. Their copies are waited for after the commit.
@@ -83,8 +83,7 @@ pub struct Held {
 
 /// The error for what a block can't do at one commit.
 pub fn refusal(what: &str) -> Error {
-    SqlState::NOT_SUPPORTED
-        .error(format!("a transaction cannot {what}. Commit first, use autocommit, or SET atomic_blocks = off"))
+    SqlState::NOT_SUPPORTED.error(format!("a transaction cannot {what}. Commit first, or use autocommit"))
 }
 
 fn needs_recopies() -> Error {
@@ -212,9 +211,6 @@ impl Held {
             self.statements_before_read = self.statements;
             if let Some(writes) = self.write_sets.get_mut(&(id, self.origin(id).since)) {
                 writes.statements_before_query = self.statements;
-            }
-            if self.origin(id).stored != Some(id) {
-                self.reads.iter().for_each(|reads| reads.note_own(id));
             }
             if self.has_changed(id) {
                 tables.insert(id, Table { reads: self.reads.clone(), ..self.table(&catalog, id).await? });

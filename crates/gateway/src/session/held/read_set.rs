@@ -2,7 +2,7 @@
 //!
 //! Only the reads are noted, not their rows. A transaction that turns out to need the check repeats them for their digests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
@@ -28,17 +28,16 @@ struct Reads {
     bytes: usize,
     /// The relations that count as read whole, for lack of room, each with the first such epoch.
     whole: BTreeMap<RelationId, Epoch>,
-    /// The tables that it has read since it created or truncated them. Nobody else can write to those before its commit.
-    own: BTreeSet<RelationId>,
     /// The commits that have been read.
     commits: BTreeMap<Epoch, Pin>,
     binding: Binding,
 }
 
 impl Held {
-    /// Has the commit check the `binding` of an isolated query, which came after so many `savepoints`. Its names must still
+    /// Notes an isolated query, which came after so many `savepoints`. The commit checks its `binding`, as its names must still
     /// mean what it has read.
-    pub fn note_names(&mut self, binding: &Binding, savepoints: usize) {
+    pub fn note_query(&mut self, binding: &Binding, savepoints: usize) {
+        self.has_read = true;
         let reads = self.reads.get_or_insert_default();
         match self.commands {
             0 => reads.0.lock().binding.merge(binding.clone()),
@@ -76,20 +75,6 @@ impl ReadSet {
         move || this.0.lock().exact.truncate(count)
     }
 
-    pub(super) fn note_own(&self, table: RelationId) {
-        self.0.lock().own.insert(table);
-    }
-
-    pub(super) fn own_tables(&self) -> BTreeSet<RelationId> {
-        self.0.lock().own.clone()
-    }
-
-    /// The committed relations that have been read.
-    pub(super) fn relations(&self) -> Vec<RelationId> {
-        let reads = self.0.lock();
-        reads.exact.iter().map(|(_, read)| read.relation).chain(reads.whole.keys().copied()).collect()
-    }
-
     pub(super) fn is_of_one_epoch(&self) -> bool {
         self.0.lock().commits.len() <= 1
     }
@@ -114,7 +99,7 @@ impl ReadSet {
 }
 
 /// The digest of a read's rows, if they can all be read and fit in `bytes_left`. That bounds the work of the epoch that compares them.
-pub(super) async fn digest(commit: &dyn Snapshot, read: &Read, bytes_left: &mut usize) -> Option<Digest> {
+async fn digest(commit: &dyn Snapshot, read: &Read, bytes_left: &mut usize) -> Option<Digest> {
     let mut batches = stream::select_all(commit.read(read.clone()).await.ok()?);
     let (mut digest, mut left) = (Digest::default(), *bytes_left);
     while let Some(batch) = batches.try_next().await.ok()? {

@@ -301,6 +301,7 @@ impl Session {
         let savepoints = self.begin_change();
         let held = &mut self.transaction().held;
         held.statements_before_read = held.statements - 1;
+        held.has_read |= is_isolated;
         let bulk = bulk.map(|bulk| Bulk { number: held.statements, answer, ..bulk.counting(rows.num_rows() as u64) });
         held.write_set(catalog, dml.table, dml.binding, savepoints).dml(savepoints, effect, recomputed, bulk);
         Ok(rows)
@@ -340,6 +341,7 @@ impl Session {
         self.transaction().held.reserve(if own > 0 { WriteSet::bytes_of(&effect) } else { 0 }).await?;
         let (savepoints, last_savepoint) = (self.begin_change(), self.last_savepoint());
         let held = &mut self.transaction().held;
+        held.has_read |= held.reads.is_some();
         let bulk = Bulk { number: held.statements, answer, digest, ..bulk.counting(committed) };
         let writes = held.write_set(&catalog, id, dml.binding, savepoints);
         writes.keep_for_rollback(last_savepoint, savepoints);
