@@ -11,7 +11,7 @@ import pytest
 from harness import patiently, seamline, until
 from harness.cluster import BINARY
 from harness.processes import is_running
-from harness.releases import previous_release
+from harness.releases import previous_release, release_of_format_30
 
 
 def restart_with_the_new_binary(cluster, node):
@@ -64,14 +64,23 @@ def test_a_copy_of_a_store_is_upgraded_while_the_original_runs_the_earlier_relea
 
 
 def test_a_backup_by_a_newer_binary_is_a_way_back(launch, tmp_path):
-    with previous_release():
+    with release_of_format_30():
         cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
     seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups", check=True)
-    with previous_release():
+    with release_of_format_30():
         seamline("restore", "--from", tmp_path / "backups", "--store", tmp_path / "store", check=True)
         restored = launch(workers=1, store=tmp_path / "store")
     assert patiently(restored.sql, "SELECT * FROM t") == [(1,)]
+
+
+def test_a_release_that_cannot_keep_a_commit_for_long_is_backed_up_by_its_own_binary(launch, tmp_path):
+    with previous_release():
+        cluster = launch(workers=1)
+    back_up = "backup", "--dir", cluster.folder, "--to", tmp_path / "backups"
+    seamline(*back_up, fails_saying="use that one's binary")
+    with previous_release():
+        seamline(*back_up, check=True)
 
 
 def test_a_newer_leader_leaves_the_cluster_to_the_old_standby_although_no_old_worker_answers(launch):

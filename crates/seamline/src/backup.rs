@@ -106,8 +106,10 @@ async fn pin_at_any(workers: &[String]) -> Result<(Client, Epoch, SystemTime)> {
 /// Opens a transaction, which keeps the objects of its epoch from being collected for as long as the client lives.
 async fn pin(worker: &str) -> Result<(Client, Epoch, SystemTime)> {
     let client = Target::parse(worker)?.sql().await?;
-    // An earlier release lacks the setting, and pins a commit for ten minutes.
-    let _ = client.batch_execute("SET for_backup = on; SET idle_in_transaction_session_timeout = 0").await;
+    let settings = client.batch_execute("SET for_backup = on; SET idle_in_transaction_session_timeout = 0").await;
+    settings.context(
+        "the cluster can't keep a commit for the backup; if it runs an earlier release, use that one's binary",
+    )?;
     client.batch_execute("BEGIN READ ONLY").await?;
     let commit = client.query_one("SELECT current_epoch(), now()", &[]).await?;
     Ok((client, Epoch(commit.get::<_, i64>(0) as u64), commit.get(1)))
