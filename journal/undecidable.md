@@ -82,7 +82,7 @@ Temporary views of those tables would be found alone, but would keep their owner
 | case | one history | another, with the same store |
 | --- | --- | --- |
 | A plain view ends in `interval(0) '...'` | The literal was `'1 day'`. | It was `'2 days'`. The test searches the store for it in vain. A read now says to create the view again. |
-| `*` on a system view, in a subquery, in a store of `586a21a3` | The first release made the view, and `*` lacked the newer columns. | `586a21a3` made it, with them. It stored neither the columns nor the release, and the view is as wide either way. |
+| `*` on a system view, in a subquery, in a store of `586a21a3` | The first release made the view, and `*` lacked the newer columns. | `586a21a3` made it, with them. It stored neither the columns nor the release, and the view is as wide either way. A read [now says to create it again](bugs/star-in-a-subquery-had-two-meanings.md). |
 | A batch under an offset of the first release | The producer resends what was never acknowledged, and must be let through. | It has lost count, and sends other rows. No digest was kept. |
 
 For the last, the table can't stand in for a digest: a true repeat's rows may have been replaced, deleted or expired since. Refusing every such batch would stop each producer that has one in flight

@@ -29,20 +29,41 @@ def test_a_view_that_has_lost_its_last_literal_says_what_to_do(launch):
     assert cluster.value("SELECT * FROM b").days == 2
 
 
-@known_issue(
-    "a plain view of the first release keeps the meaning that its upgrade to 586a21a3 gave a `*` in a subquery"
-)
-def test_a_star_in_a_subquery_keeps_its_columns_through_two_upgrades(launch):
+#: Queries whose meaning the columns of `586a21a3` changed, each with what it gave in the first release.
+AMBIGUOUS = [
+    ("SELECT b::bigint FROM (SELECT * FROM pg_attrdef) d (a, b)", 1),
+    ("SELECT b::bigint FROM pg_attrdef d (a, b)", 1),
+    ("SELECT DISTINCT n FROM (SELECT *, 7, 8 FROM pg_am) a (o, p, q, r, n)", 8),
+    ("SELECT (SELECT oid::bigint FROM pg_attrdef) FROM (SELECT 5 AS oid) o", 5),
+]
+#: Queries that mean the same with either release's columns.
+UNAMBIGUOUS = [
+    ("SELECT adnum FROM (SELECT * FROM pg_attrdef) d", 1),
+    ("WITH c AS (SELECT * FROM pg_class) SELECT count(*) FROM c JOIN pg_attrdef ON adrelid = c.oid", 1),
+    ("SELECT p FROM (SELECT * FROM pg_am) a (o, p) WHERE EXISTS (SELECT * FROM pg_class) ORDER BY o LIMIT 1", "heap"),
+]
+
+
+def test_a_view_whose_meaning_two_upgrades_have_lost_says_what_to_do(launch):
     with first_release():
         cluster = launch(workers=1)
     cluster.sql("CREATE TABLE t (n int DEFAULT 1)")
-    cluster.sql("CREATE VIEW v AS SELECT b::bigint FROM (SELECT * FROM pg_attrdef) d (a, b)")
-    assert cluster.value("SELECT * FROM v") == 1
+    views = {f"v{number}": case for number, case in enumerate(AMBIGUOUS + UNAMBIGUOUS)}
+    for name, (query, value) in views.items():
+        cluster.sql(f"CREATE VIEW {name} AS {query}", f"CREATE VIEW on_{name} AS SELECT * FROM {name}")
+        assert cluster.value(f"SELECT * FROM {name}") == value
     with previous_release():
         restart(cluster)
     restart(cluster)
-    with shows_bug():
-        assert cluster.value("SELECT * FROM v") == 1
+    for name, (query, value) in views.items():
+        if (query, value) in UNAMBIGUOUS:
+            assert cluster.value(f"SELECT * FROM on_{name}") == value
+            continue
+        for read in name, f"on_{name}":
+            with refused("55000", "create it again"):
+                cluster.sql(f"SELECT * FROM {read}")
+    cluster.sql("CREATE OR REPLACE VIEW v0 AS SELECT adnum::bigint AS b FROM pg_attrdef")
+    assert cluster.value("SELECT * FROM on_v0") == 1
 
 
 @known_issue("the first release kept no digests, so other rows under one of its offsets pass for a repeat")

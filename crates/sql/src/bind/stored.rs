@@ -39,7 +39,11 @@ impl<'a> Binder<'a> {
     /// A materialized one stands in for its stored rows. So it sees the types that they were computed with, and
     /// breaks ties and raises errors as they did, whichever of its columns are read.
     pub(super) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
-        let mut table = self.view_query(id, view, sql, &mut Vec::new())?;
+        let mut reads = Vec::new();
+        let mut table = self.view_query(id, view, sql, &mut reads)?;
+        if may_have_seen_fewer_columns(sql, &reads) && !self.is_probing {
+            self.check_has_one_meaning(id, view, sql)?;
+        }
         if sql.is_materialized {
             let vars = table.vars();
             let rel = table.rel.break_ties(&mut self.ids, &vars, Ties::Everywhere);
@@ -53,6 +57,25 @@ impl<'a> Binder<'a> {
             Vec::from_iter(view.columns.iter().map(|it| (String::new(), Scalar::null(Type::of(it)).into())));
         view.visible().into_iter().zip(&columns).for_each(|(index, output)| values[index].1 = output.value());
         self.table(table.rel, values)
+    }
+
+    /// Fails if a view that lists no system columns is valid both with those of the first release and with the later ones, and
+    /// may give other rows with each. Nothing stored tells which of the two its author meant.
+    fn check_has_one_meaning(&self, id: RelationId, view: &Relation, sql: &Sql) -> Result<()> {
+        let meaning = |system_columns| {
+            let (mut probe, sql) = (self.probe(), Sql { system_columns, ..sql.clone() });
+            let table = probe.view_query(id, view, &sql, &mut Vec::new()).ok()?;
+            let columns = table.vars();
+            Some(table.rel.canonical(&mut probe.ids, &columns))
+        };
+        match meaning(SystemColumns::OfFirstRelease).zip(meaning(SystemColumns::Unlisted)) {
+            Some((first, later)) if first != later => Err(SqlState::NOT_READY.error(format!(
+                "the meaning of \"{}\" depends on which columns the system views had when it was created, as with a * in a \
+                 subquery, and an earlier release did not store those; create it again",
+                view.name
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The query of a view, with one output for each visible column. It leaves in `reads` what that names of the system's.
@@ -75,13 +98,9 @@ impl<'a> Binder<'a> {
                 with_width_of(view, table?)
             })
         };
-        let bound = bind(&sql.system_columns, reads);
-        // The view may be from the first release, in a catalog that a later one has stored again. Only its width tells.
-        let (unlisted, first) = (SystemColumns::Unlisted, SystemColumns::OfFirstRelease);
-        let has_grown = |read: &SystemRead| seen(&unlisted, &read.name) != seen(&first, &read.name);
-        match bound {
-            Err(error) if sql.system_columns == unlisted && reads.iter().any(has_grown) => {
-                bind(&first, reads).or(Err(error))
+        match bind(&sql.system_columns, reads) {
+            Err(error) if may_have_seen_fewer_columns(sql, reads) => {
+                bind(&SystemColumns::OfFirstRelease, reads).or(Err(error))
             }
             Err(error) if error.state == SqlState::SYNTAX_ERROR => Err(SqlState::NOT_READY.error(format!(
                 "an earlier release has stored an incomplete or invalid query for \"{}\" ({}); create it again",
@@ -145,6 +164,13 @@ impl<'a> Binder<'a> {
     fn referent(&self, reference: &Reference) -> Option<(RelationId, &'a Arc<Relation>)> {
         Some((reference.relation, self.context.catalog.get(reference.relation)?))
     }
+}
+
+/// Whether a view may be from the first release, in a catalog that a later one has stored again, and `reads` one of the system's
+/// relations that gained columns between the two.
+fn may_have_seen_fewer_columns(sql: &Sql, reads: &[SystemRead]) -> bool {
+    let (unlisted, first) = (SystemColumns::Unlisted, SystemColumns::OfFirstRelease);
+    sql.system_columns == unlisted && reads.iter().any(|read| seen(&unlisted, &read.name) != seen(&first, &read.name))
 }
 
 /// The same query, if it still has an output for each of its view's columns, which go by position.

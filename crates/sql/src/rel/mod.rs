@@ -5,6 +5,7 @@
 //! [`Scalar::key`]s.
 
 mod as_of;
+mod canonical;
 mod clock;
 mod clock_errors;
 mod decorrelate;

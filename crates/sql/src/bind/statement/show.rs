@@ -180,7 +180,7 @@ impl Binder<'_> {
     }
 
     /// A binder that numbers its columns from the start, and whose work leaves no trace in the statement.
-    fn probe(&self) -> Binder<'_> {
+    pub(in crate::bind) fn probe(&self) -> Binder<'_> {
         Binder { is_probing: true, ..Binder::new(self.context, "", Vec::new(), false) }
     }
 }
