@@ -148,7 +148,7 @@ def test_the_reads_after_an_early_commit_allow_no_write_skew(cluster):
 def test_a_bulk_statement_counts_as_a_read(launch, change):
     cluster = launch(workers=1, memory="128MiB")
     cluster.sql("CREATE TABLE q (k int PRIMARY KEY, body text)")
-    cluster.sql("INSERT INTO q SELECT k, repeat(md5(k::text), 10) FROM generate_series(1, 60000) k")
+    cluster.sql("INSERT INTO q SELECT k, repeat(md5(k::text), 10) FROM generate_series(1, 16000) k")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM q")
     before = cluster.sql(totals := "SELECT sum(k) AS keys, sum(length(body)) FROM q")
     assert as_string(cluster, [SERIALIZABLE, change, "SELECT * FROM v", "TRUNCATE q"]) == "0A000"

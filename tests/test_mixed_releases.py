@@ -78,7 +78,8 @@ def test_a_release_that_cannot_keep_a_commit_for_long_is_backed_up_by_its_own_bi
     with previous_release():
         cluster = launch(workers=1)
     back_up = "backup", "--dir", cluster.folder, "--to", tmp_path / "backups"
-    seamline(*back_up, fails_saying="use that one's binary")
+    refusal = seamline(*back_up)
+    assert refusal.returncode != 0 and "use that one's binary" in refusal.stderr, refusal.stderr
     with previous_release():
         seamline(*back_up, check=True)
 
