@@ -62,8 +62,8 @@ def test_a_view_whose_meaning_two_upgrades_have_lost_says_what_to_do(launch):
         for read in name, f"on_{name}":
             with refused("55000", "create it again"):
                 cluster.sql(f"SELECT * FROM {read}")
-    cluster.sql("CREATE OR REPLACE VIEW v0 AS SELECT adnum::bigint AS b FROM pg_attrdef")
-    assert cluster.value("SELECT * FROM on_v0") == 1
+    cluster.sql("DROP VIEW v0 CASCADE", "CREATE VIEW v0 AS SELECT adnum::bigint AS b FROM pg_attrdef")
+    assert cluster.value("SELECT * FROM v0") == 1
 
 
 @known_issue("the first release kept no digests, so other rows under one of its offsets pass for a repeat")
