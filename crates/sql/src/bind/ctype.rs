@@ -59,7 +59,7 @@ impl Ctypes {
             Node::Call(Function::Unicode(Unicode::Collate), _) => Some(Origin::Collate(Ctype::Unicode)),
             // Only `COLLATE "C"` makes such a cast.
             Node::Call(Function::Cast, of) if of[0].ty == value.ty => Some(Origin::Collate(Ctype::Ascii)),
-            Node::Call(_, operands) => operands.iter().filter_map(|operand| self.of(operand)).max().max(of_type),
+            Node::Call(_, operands) => operands.iter().filter_map(|operand| self.of(operand)).max().or(of_type),
         }
     }
 
