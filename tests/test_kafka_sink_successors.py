@@ -3,7 +3,7 @@
 import pytest
 from confluent_kafka import Producer
 
-from harness import known_issue, outcome, patiently, refused, shows_bug, until
+from harness import patiently, refused, until
 from harness.clocks import wrong_clock
 from harness.kafka import Tansu
 from harness.limited_broker import LimitedBroker
@@ -122,11 +122,12 @@ def test_a_sink_can_be_created_again_after_its_schema_was_renamed(stack, mock, l
     cluster.sql(sink(mock, "t", name="next.s"))
     topic = stack.enter_context(Readback(mock, "out"))
     topic.await_rows([(1,)])
-    cluster.sql("ALTER SCHEMA next RENAME TO live", "DROP SINK live.s")
-    with refused("22023", 'a sink named "next.s"'):
+    cluster.sql("ALTER SCHEMA next RENAME TO live")
+    with refused("22023", 'the sink "live.s" already writes'):
         cluster.sql(sink(mock, "t", name="live.other"))
-    cluster.sql(sink(mock, "t", name="live.s"), "UPDATE t SET id = 2")
-    topic.await_rows([(2,)])
+    for id, name in (2, "live.s"), (3, "live.other"):
+        cluster.sql("DROP SINK live.s", sink(mock, "t", name=name), f"UPDATE t SET id = {id}")
+        topic.await_rows([(id,)])
 
 
 def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema(stack, mock, launch):
@@ -136,7 +137,7 @@ def test_a_sink_does_not_take_the_topic_of_its_namesake_in_another_schema(stack,
     cluster.sql(sink(mock, "t", name="s"))
     stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
     one_broker = mock.settings["bootstrap.servers"].split(",")[0]
-    with refused("22023", 'a sink named "s"'):
+    with refused("22023", 'the sink "s" already writes'):
         cluster.sql(sink(mock, "t", name="staging.s", brokers=one_broker))
 
 
@@ -170,7 +171,6 @@ def test_a_sink_knows_its_messages_in_batches_that_were_compressed_anew(stack, m
     stack.enter_context(Readback(mock, "mirror")).await_rows(cluster.sql("SELECT * FROM t"))
 
 
-@known_issue("a topic's messages name their sink as it was called when it wrote them")
 def test_a_sink_does_not_take_the_topic_of_a_live_one_that_has_had_its_name(stack, mock, launch):
     cluster = launch(workers=1)
     mock.create("out", 1)
@@ -178,7 +178,5 @@ def test_a_sink_does_not_take_the_topic_of_a_live_one_that_has_had_its_name(stac
     stack.enter_context(Readback(mock, "out")).await_rows([(1,)])
     cluster.sql("ALTER SCHEMA live RENAME TO old", "CREATE SCHEMA live", "CREATE TABLE u AS SELECT 2 AS id")
     first_broker = mock.settings["bootstrap.servers"].split(",")[0]
-    with cluster.connect() as connection:
-        created = outcome(connection, sink(mock, "u", name="live.s", brokers=first_broker))
-    with shows_bug():
-        assert created.sqlstate == "22023"
+    with refused("22023", 'the sink "old.s" already writes'):
+        cluster.sql(sink(mock, "u", name="live.s", brokers=first_broker))

@@ -172,9 +172,10 @@ def test_of_two_clusters_sinks_on_one_topic_the_older_gives_way(broker, stack, l
     topic = start(stack, small, broker, "t")
     await_equal(small, topic)
     other = launch(workers=1)
-    other.sql(
-        "CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t VALUES (3, 'x'), (4, 'y')", sink(broker, "t")
-    )
+    other.sql("CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t VALUES (3, 'x'), (4, 'y')")
+    with refused("22023", "take_over"):
+        other.sql(sink(broker, "t"))
+    other.sql(sink(broker, "t", take_over="true"))
     await_down(small, "has taken over its topic")
     await_equal(other, topic)
 
@@ -278,8 +279,8 @@ def test_what_create_sink_refuses(mock, stack, small):
             small.sql(statement)
     with refused("0A000", "dropped and created again"):
         small.sql("ALTER SINK s SET (primary_key = 'v')")
-    with refused("22023", 'messages of a sink named "s"'):
-        small.sql("DROP SINK s", sink(mock, "t", name="other"))
+    with refused("22023", "messages of another producer"):
+        small.sql(sink(mock, "t", name="other", topic="theirs", take_over="true"))
 
 
 @pytest.mark.parametrize("format", ["json", "avro"])

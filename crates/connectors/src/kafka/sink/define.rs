@@ -1,7 +1,7 @@
 //! `CREATE SINK` to Kafka.
 //!
-//! A sink deletes the keys that its relation lacks. So it takes only a topic that is empty, or that a sink of its name has written.
-//! It must have the same key as that *predecessor*: readers that decode keys would take a tombstone in the old spelling for the
+//! A sink deletes the keys that its relation lacks. So it takes only a topic that is empty, or that it [may own](super::ownership).
+//! It must have the same key as its *predecessor*: readers that decode keys would take a tombstone in the old spelling for the
 //! deletion of the row in the new one.
 
 use std::collections::BTreeMap;
@@ -9,14 +9,15 @@ use std::ops::Range;
 
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::Consumer as _;
 use seamline_core::catalog::Relation;
-use seamline_core::catalog::name::split;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
 use seamline_sql::{Field, Type};
 use tokio_util::sync::CancellationToken;
 
 use super::format::SinkFormat;
+use super::ownership::{TAKE_OVER, Writer, option, sinks_to};
 use super::settings::{Signature, SinkSettings, cluster_tag};
 use super::topic::{Ranges, Topic};
 use crate::kafka::brokers::{Complaints, TIMEOUT, connect};
@@ -38,7 +39,7 @@ const SAMPLE_MESSAGES: usize = 100;
 
 /// The newest sink that has written to a topic.
 struct Predecessor {
-    signature: Signature,
+    writer: Writer,
     /// Those of some of its rows; or of an earlier sink's, if it has sent none.
     keys: Vec<Vec<u8>>,
 }
@@ -51,6 +52,11 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     let format = options.choice("format", &["json", "upsert-json", "avro", "upsert-avro"])?;
     let registry = format.filter(|it| it.ends_with("avro")).map(|_| Registry::new(&mut options)).transpose()?;
     options.required(Sink::PRIMARY_KEY)?;
+    // It is not shown, or a dump of this cluster would take the topic from it.
+    let takes_over = match options.hidden(TAKE_OVER).map(|value| value.to_ascii_lowercase().parse()) {
+        Some(Err(_)) => return Err(invalid(format!("the option \"{TAKE_OVER}\" must be one of: true, false"))),
+        given => given == Some(Ok(true)),
+    };
     options.no_more()?;
     let (has_secrets, settings, owner) = (options.has_secrets(), Secret(String::new()), vault.owner().await?);
     let cluster = cluster_tag(&owner);
@@ -59,29 +65,31 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     let key = Vec::from_iter(sink.sink_columns(Sink::PRIMARY_KEY)?.into_iter().map(|place| fields[place].clone()));
     check_key(&key)?;
 
-    let topic = &connection.topic;
-    if let Some((_, other)) = catalog.iter().find(|(_, other)| address(other) == address(sink)) {
-        return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"", other.name)));
-    }
-    let (name, settings, own_cluster) = (sink.name.clone(), connection.clone(), cluster.clone());
-    // Its schema may have been renamed since it last wrote; unless the writer may be a live namesake, here or in another cluster.
-    let is_namesake = |other: &Relation| other.sink.is_some() && split(&other.name).1 == split(&name).1;
-    let has_namesake = catalog.iter().any(|(_, other)| is_namesake(other));
-    let is_own = move |writer: &str, cluster: Option<&[u8]>| {
-        let is_gone = !has_namesake && cluster == Some(own_cluster.as_bytes());
-        writer == name || is_gone && split(writer).1 == split(&name).1
-    };
+    let (topic, settings) = (&connection.topic, connection.clone());
     let open = move || Topic::new(settings, CancellationToken::new());
-    let claimed = thread::spawn(open, move |topic| claim(topic, is_own))?;
-    let predecessor = claimed.await.map_err(|error| invalid(error.message))?;
+    let surveyed = thread::spawn(open, |topic| Ok((claim(topic)?, advertised_brokers(topic)?)))?;
+    let (predecessor, advertised) = surveyed.await.map_err(|error| invalid(error.message))?;
+    // A sink that has sent nothing yet shows only here.
+    let is_ours = |broker: &str| advertised.iter().any(|it| it == broker) || brokers(sink).any(|it| it == broker);
+    if let Some(other) = sinks_to(topic, catalog).find(|other| brokers(other).any(is_ours)) {
+        return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"; drop it first", other.name)));
+    }
+    let owner = predecessor.as_ref().map(|it| &it.writer);
+    if let Some(owner) = owner.filter(|it| !takes_over && !it.is_gone(&cluster, topic, catalog, vault)) {
+        return Err(invalid(format!(
+            "topic \"{topic}\" has messages of {}, whose keys this sink would delete; use another topic, or add \
+             {TAKE_OVER} = 'true' to stop that sink and replace its rows",
+            owner.describe(&cluster)
+        )));
+    }
 
     let format = match registry {
         Some(registry) => SinkFormat::avro(&registry, topic, [&key, &fields]).await?,
         None => SinkFormat::Json,
     };
     let mut signature = Signature { created_at: chrono::Utc::now().timestamp_micros(), name: sink.name.clone() };
-    if let Some(Predecessor { signature: earlier, keys }) = predecessor {
-        signature.created_at = signature.created_at.max(earlier.created_at.saturating_add(1));
+    if let Some(Predecessor { writer, keys }) = &predecessor {
+        signature.created_at = signature.created_at.max(writer.signature.created_at.saturating_add(1));
         if keys.iter().any(|found| format.has_other_keys_than(&key, found)) {
             return Err(invalid(format!(
                 "the keys in topic \"{topic}\" have other columns, another order or other types, so its readers would lose \
@@ -89,15 +97,23 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
             )));
         }
     }
-    let settings = vault.seal(&SinkSettings { connection, format, signature, cluster }, has_secrets)?;
+    let predecessor = predecessor.map(|it| it.writer.signature);
+    let settings = SinkSettings { connection, format, signature, predecessor, takes_over, cluster };
+    let settings = vault.seal(&settings, has_secrets)?;
     sink.sink.as_mut().expect("set above").settings = settings;
     Ok(())
 }
 
-/// The options of a sink that say where its topic is.
-fn address(relation: &Relation) -> Vec<&(String, String)> {
-    let options = relation.sink.iter().flat_map(|sink| &sink.options);
-    options.filter(|(name, _)| name == "brokers" || name == "topic").collect()
+/// The addresses in a sink's option `brokers`.
+fn brokers(sink: &Relation) -> impl Iterator<Item = &str> {
+    option(sink, "brokers").unwrap_or_default().split(',').map(str::trim).filter(|it| !it.is_empty())
+}
+
+/// The addresses that the brokers give for themselves.
+fn advertised_brokers(Topic { brokers, .. }: &Topic) -> Result<Vec<String>> {
+    let metadata = brokers.client.fetch_metadata(Some(&brokers.settings.topic), TIMEOUT);
+    let metadata = metadata.map_err(|error| brokers.down(error))?;
+    Ok(metadata.brokers().iter().map(|it| format!("{}:{}", it.host(), it.port())).collect())
 }
 
 fn check_key(key: &[Field]) -> Result<()> {
@@ -111,26 +127,25 @@ fn check_key(key: &[Field]) -> Result<()> {
     Ok(())
 }
 
-/// Creates the topic, or checks that its first message is of a sink that `is_own`, by its name and its cluster's tag.
-fn claim(topic: &Topic, is_own: impl Fn(&str, Option<&[u8]>) -> bool) -> Result<Option<Predecessor>> {
+/// Creates the topic, or checks that its first message is a sink's.
+fn claim(topic: &Topic) -> Result<Option<Predecessor>> {
     let (bounds, settings) = (topic.brokers.bounds()?, &topic.brokers.settings);
     if bounds.ends.is_empty() {
         return create(settings).map(|()| None);
     }
     let all =
         Ranges::from_iter(bounds.ends.iter().map(|(partition, &end)| (*partition, bounds.starts[partition]..end)));
-    let mut first = None;
+    let mut is_sinks = None;
     let read = topic.read(&all, |found| {
-        first = Some(found.signature.and_then(Signature::parse).map(|it| (is_own(&it.name, found.cluster), it)));
+        is_sinks = Some(Writer::of(&found).is_some());
         Err(SqlState::POSTPONED.error("one message is enough"))
     });
-    match first {
+    match is_sinks {
         None => read.map(|_| None),
-        Some(Some((true, _))) => find_predecessor(topic, all),
-        Some(writer) => Err(invalid(format!(
-            "topic \"{}\" has messages of {}, whose keys this sink would delete",
-            settings.topic,
-            writer.map_or("another producer".into(), |(_, writer)| format!("a sink named \"{}\"", writer.name))
+        Some(true) => find_predecessor(topic, all),
+        Some(false) => Err(invalid(format!(
+            "topic \"{}\" has messages of another producer, whose keys this sink would delete; use an empty topic",
+            settings.topic
         ))),
     }
 }
@@ -144,8 +159,8 @@ fn find_predecessor(topic: &Topic, all: Ranges) -> Result<Option<Predecessor>> {
         let ranges = Ranges::from_iter(all.iter().map(|(&partition, range)| (partition, last(range))));
         let mut writers = BTreeMap::<_, Vec<_>>::new();
         topic.read(&ranges, |found| {
-            let Some(signature) = found.signature.and_then(Signature::parse) else { return Ok(()) };
-            let keys = writers.entry(signature).or_default();
+            let Some(writer) = Writer::of(&found) else { return Ok(()) };
+            let keys = writers.entry(writer).or_default();
             if found.value.is_some() && keys.len() < SAMPLE_MESSAGES {
                 keys.extend(found.key.map(Vec::from));
             }
@@ -153,9 +168,7 @@ fn find_predecessor(topic: &Topic, all: Ranges) -> Result<Option<Predecessor>> {
         })?;
         let keys = writers.values().rfind(|keys| !keys.is_empty()).cloned();
         if keys.is_some() || ranges == all {
-            return Ok(writers
-                .pop_last()
-                .map(|(signature, _)| Predecessor { signature, keys: keys.unwrap_or_default() }));
+            return Ok(writers.pop_last().map(|(writer, _)| Predecessor { writer, keys: keys.unwrap_or_default() }));
         }
         count = count.saturating_mul(8);
     }

@@ -13,6 +13,7 @@ mod checkpoint;
 mod define;
 mod format;
 pub(super) mod ledger;
+mod ownership;
 mod partitions;
 mod producer;
 mod round;
@@ -79,11 +80,15 @@ impl<'a> Connection<'a> {
         let checkpoint = Checkpoint::load(&*snapshot, id).await?;
         let ((tasks, queued), stop) = (mpsc::channel::<Task>(), CancellationToken::new());
         let (runtime, generation, stopped) = (Handle::current(), job.source_writer.clone(), stop.clone());
+        let vault = job.vault.clone();
         let serve = move |sender: &mut _| {
             queued.iter().for_each(|task| task(sender));
             Ok(())
         };
-        drop(thread::spawn(move || Ok(Sender::new(settings, batch_bytes, runtime, generation, stopped)), serve)?);
+        drop(thread::spawn(
+            move || Ok(Sender::new(settings, vault, batch_bytes, runtime, generation, stopped)),
+            serve,
+        )?);
         Ok(Self { job, id, tasks, checkpoint, next_checkpoint: Instant::now(), _stop: stop.drop_guard() })
     }
 }

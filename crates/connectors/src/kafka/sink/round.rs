@@ -25,13 +25,15 @@ use tokio_util::sync::CancellationToken;
 use super::checkpoint::Digests;
 use super::format::Encoder;
 use super::ledger::{Entry, Hash, Ledger, hash};
+use super::ownership::{Overwrites, Writer};
 use super::partitions::partition_of;
 use super::producer::{BatchBytes, Producer};
-use super::settings::{Signature, SinkSettings};
+use super::settings::SinkSettings;
 use super::topic::{Found, Ranges, Reached, Topic, check_wanted};
 use crate::kafka::brokers::Offsets;
 use crate::kafka::row_key::row_keys;
 use crate::sink::{ChangeFeed, changes_since, input};
+use crate::vault::Vault;
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new("23505");
 /// The most keys that a read looks up. For more it scans.
@@ -41,6 +43,7 @@ const MAX_LOOKUP_BYTES: usize = 8 << 20;
 /// A sink's clients, and what they have learnt in earlier rounds.
 pub struct Clients {
     settings: SinkSettings,
+    vault: Vault,
     pub topic: Topic,
     producer: Producer,
     waiter: Waiter,
@@ -64,6 +67,7 @@ impl Waiter {
 impl Clients {
     pub fn new(
         settings: SinkSettings,
+        vault: Vault,
         batch_bytes: BatchBytes,
         runtime: Handle,
         generation: Arc<dyn SourceWriter>,
@@ -71,7 +75,7 @@ impl Clients {
     ) -> Result<Self> {
         let topic = Topic::new(settings.connection.clone(), stopped.clone())?;
         let (producer, waiter) = (Producer::new(&settings, batch_bytes, stopped.clone())?, Waiter(runtime, stopped));
-        Ok(Self { settings, topic, producer, waiter, generation, superseded: None })
+        Ok(Self { settings, vault, topic, producer, waiter, generation, superseded: None })
     }
 
     /// Waits for what a failed round has sent, which the next one reads back. Fails if the sink has given way.
@@ -104,6 +108,8 @@ struct Candidate {
 
 /// No value's hash.
 const TOMBSTONE: Hash = Hash::MAX;
+/// Stands for any value that another cluster's sink has sent. Its row is sent again, so that the topic shows its new owner.
+const OTHER_CLUSTERS: Hash = Hash::MAX - 1;
 
 impl Candidate {
     fn new(key: &[u8]) -> Self {
@@ -135,6 +141,8 @@ pub struct Round<'a> {
     values: Box<dyn Encoder>,
     partitions: u32,
     epoch: String,
+    /// The offsets up to which earlier rounds have made the topic this sink's own, whoever has written there.
+    own_before: Offsets,
     /// Whether it compares all rows with the whole topic.
     is_full: bool,
 }
@@ -145,6 +153,7 @@ impl<'a> Round<'a> {
         snapshot: &'a dyn Snapshot,
         sink: &Relation,
         partitions: u32,
+        own_before: Offsets,
         is_full: bool,
     ) -> Result<Self> {
         let ((relation, columns), key) = (input(sink), sink.sink_columns(Sink::PRIMARY_KEY)?);
@@ -154,7 +163,20 @@ impl<'a> Round<'a> {
         let key_fields = pick(&fields, &key);
         let [keys, values] = clients.settings.format.encoders([&key_fields, &fields])?;
         let epoch = snapshot.epoch().to_string();
-        Ok(Self { clients, snapshot, relation, columns, key, key_fields, keys, values, partitions, epoch, is_full })
+        Ok(Self {
+            clients,
+            snapshot,
+            relation,
+            columns,
+            key,
+            key_fields,
+            keys,
+            values,
+            partitions,
+            epoch,
+            own_before,
+            is_full,
+        })
     }
 
     /// Sends what has changed `since` a position, unless the messages in `ranges` have it already, and undoes what those have wrong.
@@ -220,17 +242,20 @@ impl<'a> Round<'a> {
 
     /// Notes the last message of each key in `ranges`.
     fn read_back(&mut self, ranges: &Ranges, ledger: &mut Ledger<Candidate>) -> Result<Reached> {
-        let Clients { topic, settings: SinkSettings { signature: own, .. }, superseded, .. } = &mut *self.clients;
-        let own_header = own.to_string();
-        topic.read(ranges, |Found { partition, key, value, signature, .. }| {
-            let other = signature.filter(|&it| it != own_header.as_bytes()).and_then(Signature::parse);
-            if let Some(Signature { name, .. }) = other.filter(|other| other > own) {
-                let reason = format!("the newer sink \"{name}\" has taken over its topic; drop this one");
-                return Err(superseded.insert(SqlState::NOT_READY.error(reason)).clone());
+        let Clients { topic, settings, vault, superseded, .. } = &mut *self.clients;
+        let own_header = settings.signature.to_string();
+        let mut overwrites = Overwrites::new(settings, self.snapshot.catalog(), vault);
+        topic.read(ranges, |found @ Found { partition, offset, key, value, signature, .. }| {
+            let other = (signature != Some(own_header.as_bytes())).then(|| Writer::of(&found)).flatten();
+            if let Some(other) = &other {
+                let is_own = self.own_before.get(&partition).is_some_and(|&end| offset < end);
+                overwrites.check(other, is_own).inspect_err(|error| *superseded = Some(error.clone()))?;
             }
             let Some(key) = key else { return Ok(()) };
             let Some(candidate) = ledger.entry(hash(key), || Candidate::new(key)) else { return Ok(()) };
             if partition == partition_of(key, self.partitions) {
+                let is_other_clusters = other.is_some_and(|it| it.cluster != settings.cluster.as_bytes());
+                let hash = |value| if is_other_clusters { OTHER_CLUSTERS } else { hash(value) };
                 candidate.found = Some(value.map_or(TOMBSTONE, hash));
             } else {
                 candidate.misplaced.retain(|&(other, _)| other != partition);

@@ -19,6 +19,7 @@ use super::round::{Clients, Round};
 use super::settings::SinkSettings;
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Offsets};
+use crate::vault::Vault;
 
 /// How often the checkpoint's last messages are looked for, while the partitions end where it says.
 const VERIFY_EVERY: Duration = Duration::from_secs(10);
@@ -38,12 +39,14 @@ pub struct Sender {
 impl Sender {
     pub fn new(
         settings: SinkSettings,
+        vault: Vault,
         batch_bytes: BatchBytes,
         runtime: Handle,
         generation: Arc<dyn SourceWriter>,
         stopped: CancellationToken,
     ) -> Result<Self> {
-        let (clients, now) = (Clients::new(settings, batch_bytes, runtime, generation, stopped)?, Instant::now());
+        let (clients, now) =
+            (Clients::new(settings, vault, batch_bytes, runtime, generation, stopped)?, Instant::now());
         Ok(Self { clients, verify_at: now, refill_at: now, skips_changes: false })
     }
 
@@ -67,7 +70,8 @@ impl Sender {
                 Some(checkpoint) => checkpoint.partitions,
                 None => count_in_use(&self.clients.topic, &ranges)?,
             };
-            let round = Round::new(&mut self.clients, snapshot, sink, partitions, trusted.is_none())?;
+            let own_before = of_this_topic.map(|it| it.offsets.clone()).unwrap_or_default();
+            let round = Round::new(&mut self.clients, snapshot, sink, partitions, own_before, trusted.is_none())?;
             let outcome = round.run(from.as_ref().map(|it| it.position).filter(|_| !self.skips_changes), &ranges);
             if let Some((offsets, mut digests)) =
                 outcome.inspect_err(|error| self.skips_changes ^= error.is_damage())?

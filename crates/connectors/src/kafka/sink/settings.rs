@@ -13,6 +13,12 @@ pub struct SinkSettings {
     pub connection: Connection,
     pub format: SinkFormat,
     pub signature: Signature,
+    /// The newest sink that had written to the topic when this one was created.
+    #[serde(default)]
+    pub predecessor: Option<Signature>,
+    /// Whether it was told to take the topic from any older sink.
+    #[serde(default)]
+    pub takes_over: bool,
     /// The [`cluster_tag`] of the sink's owner, once it runs.
     #[serde(skip)]
     pub cluster: String,
@@ -23,11 +29,13 @@ pub fn cluster_tag(owner: &str) -> String {
     format!("{:08x}", crc32fast::hash(owner.as_bytes()))
 }
 
-/// Says which sink has sent a message. Of two that meet in a topic, the older gives way, or each would undo the other's messages for ever.
+/// A sink's id, which its messages carry. Of two sinks that meet in a topic, the older always gives way, or each would undo the
+/// other's messages for ever.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Signature {
     /// In microseconds since 1970; but always after that of any sink that the topic had then, whatever the clocks say.
     pub created_at: i64,
+    /// The sink's name at its creation, for error messages. A renamed sink keeps it.
     pub name: String,
 }
 

@@ -413,7 +413,7 @@ impl<'a> Binder<'a> {
             };
             refuse([(
                 sink.connector == "kafka",
-                "ALTER SINK of a sink to Kafka, which can be dropped and created again under its name,",
+                "ALTER SINK of a sink to Kafka, which can be dropped and created again,",
             )])?;
             if option == "password" {
                 password = Some(Secret(value.clone()));

@@ -1,0 +1,31 @@
+# Whose topic it is
+
+A Kafka sink deletes the keys that its relation lacks. It took any topic that a sink of its name had written, so a staging cluster with production's script [emptied production's topic](bugs/kafka-sink-took-a-live-topic.md).
+
+Since format 30 each message has two ids: the sink's signature, and a hash of its store's fingerprint, which no copy shares. So existing topics need no migration. A sink stops when it meets a newer one's message, so
+only a topic's newest writer can be running. A new sink takes the topic if that writer is of its own cluster and is no longer in the catalog. Anything else takes `take_over`.
+
+That check alone left four holes:
+
+| hole | closed by |
+| --- | --- |
+| Two clusters create sinks on an empty topic. The newer undoes whatever the older sends later. | Each round applies the same rule to the messages behind its checkpoint. The first to write keeps the topic. |
+| A sink that was created again has sent nothing, so the topic still names the dropped one. | A sink stores its predecessor's signature, and counts as that writer while it lives. |
+| A sink that took over equal rows has sent nothing, so the former cluster could take the topic back unasked. | Rows that another cluster sent are sent again. That also stops the former sink at once. |
+| A sink of format 30 has stored no predecessor, and its topic may have other clusters' old messages. | Whatever its checkpoint accounts for is its own. |
+
+These options were weighed, and not built:
+
+| option | why it lost |
+| --- | --- |
+| A message that claims an empty topic | Every consumer would have to skip it. |
+| A claim in a consumer group, or in the topic's configuration | It takes more rights, and a group expires. |
+| Let the older of two sinks on an empty topic win | It would delete the rows that the newer has sent meanwhile. |
+| Have `ALTER SYSTEM ADOPT SOURCES` hand over the topics too | A drill that adopts by mistake would delete rows. An adopted source only reads. |
+| Store `take_over` with the other options | A dump would carry it into the next cluster. |
+
+## The sink to PostgreSQL
+
+It lacks this cause. It takes only an empty table whose lock is free, and each connection's first commit deletes the other sinks' records, which stops them before they write.
+A test now shows that for a restored backup, with the original up and down. Two sinks see each other's records only if they use the same `seamline_sinks`, which follows the user's `search_path`.
+Reading other schemas' tables of that name was rejected, as their owners could have code run as the sink's user.
