@@ -19,6 +19,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+use super::lakehouse::Markers;
 use super::no_overwrite::NoOverwrite;
 use super::pattern::Pattern;
 use crate::guard::compute;
@@ -57,6 +58,16 @@ pub struct File {
     version: Option<String>,
 }
 
+/// What a path stands for.
+pub(super) struct Listing {
+    /// The file, or the folder in which the search began.
+    pub start: String,
+    /// By name. There is at least one.
+    pub files: Vec<File>,
+    /// Those beneath the start, if it is in a bucket.
+    pub markers: Markers,
+}
+
 impl External {
     /// Each of `urls` is `s3://bucket/prefix` or a folder. None may overlap one of the cluster's `own` places.
     pub fn new(urls: &[String], own: &[&str]) -> Result<Self> {
@@ -89,18 +100,29 @@ impl External {
         root.map(|root| &root.place).ok_or_else(|| forbidden(url))
     }
 
-    /// The files that a path stands for, by name. There is at least one.
-    pub(crate) async fn list(&self, path: &str) -> Result<Vec<File>> {
+    /// The paths of the places that are folders, free of links.
+    pub(super) fn folders(&self) -> Vec<PathBuf> {
+        let folder = |root: &Root| if let Place::Folder(path) = &root.place { Some(path.clone()) } else { None };
+        self.0.iter().filter_map(folder).collect()
+    }
+
+    pub(super) async fn list(&self, path: &str) -> Result<Listing> {
+        let mut markers = Markers::default();
         let (start, pattern) = Pattern::split(path.strip_prefix("file://").unwrap_or(path));
         let mut files = match self.place_of(start)?.clone() {
-            Place::Bucket(bucket) => list_objects(&*bucket, start, pattern).await.map_err(|it| of_bucket(start, it))?,
+            Place::Bucket(bucket) => {
+                list_objects(&*bucket, start, pattern, &mut markers).await.map_err(|it| of_bucket(start, it))?
+            }
             Place::Folder(root) => {
                 let (start, pattern) = (start.to_owned(), pattern);
                 compute(move || list_folder(&root, &start, pattern)).await?
             }
         };
         files.sort_by(|a, b| a.url.cmp(&b.url));
-        if files.is_empty() { Err(UNDEFINED_FILE.error(format!("no file matches \"{path}\""))) } else { Ok(files) }
+        if files.is_empty() {
+            return Err(UNDEFINED_FILE.error(format!("no file matches \"{path}\"")));
+        }
+        Ok(Listing { start: start.into(), files, markers })
     }
 
     /// It and the file's reads block their thread, which must belong to a runtime.
@@ -172,6 +194,7 @@ async fn list_objects(
     bucket: &dyn ObjectStore,
     start: &str,
     pattern: Option<Pattern>,
+    markers: &mut Markers,
 ) -> object_store::Result<Vec<File>> {
     let file = |url, object: ObjectMeta| File { url, bytes: object.size, version: object.e_tag };
     let prefix = key(start)?;
@@ -192,6 +215,7 @@ async fn list_objects(
     while let Some(object) = objects.try_next().await? {
         let path = object.location.as_ref().strip_prefix(prefix.as_ref()).unwrap_or_default().trim_start_matches('/');
         let url = format!("{start}/{path}");
+        markers.note(&url);
         folders.extend(url.match_indices('/').map(|(at, _)| url[..at].to_owned()));
         if !path.is_empty() && pattern.matches(path) && may_be_file(&object) {
             files.push(file(url, object));
@@ -286,7 +310,7 @@ fn of_disk(url: &str, error: io::Error) -> Error {
     state.error(format!("could not read \"{url}\": {error}"))
 }
 
-fn of_bucket(url: &str, error: object_store::Error) -> Error {
+pub(super) fn of_bucket(url: &str, error: object_store::Error) -> Error {
     match error {
         object_store::Error::Precondition { .. } => changed(url),
         object_store::Error::NotFound { .. } => UNDEFINED_FILE.error(format!("\"{url}\" does not exist")),

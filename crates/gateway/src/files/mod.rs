@@ -8,6 +8,7 @@ mod convert;
 mod export;
 mod external;
 mod int96;
+mod lakehouse;
 mod new_file;
 mod no_overwrite;
 mod pages;
@@ -20,6 +21,7 @@ mod text;
 
 pub use self::export::Encoder;
 pub use self::external::{External, File};
+pub use self::lakehouse::list_plain_files;
 pub use self::new_file::NewFile;
 pub use self::reader::{Plan, Reader};
 pub use self::split::{Piece, Split};

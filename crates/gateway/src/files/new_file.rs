@@ -54,7 +54,7 @@ impl NewFile {
             return Err(SqlState::INVALID_ARGUMENT.error("the path of COPY TO can't have wildcards"));
         }
         match external.list(path).await {
-            Ok(files) => return Err(exists(&files[0].url)),
+            Ok(listing) => return Err(exists(&listing.files[0].url)),
             Err(error) if error.state != UNDEFINED_FILE => return Err(error),
             Err(_) => {}
         }

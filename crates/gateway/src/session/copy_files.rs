@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::load::{Load, interrupted, part_bytes};
 use super::{Interrupt, Session};
-use crate::files::{File, Piece, Plan, Reader, Split, Task};
+use crate::files::{File, Piece, Plan, Reader, Split, Task, list_plain_files};
 
 /// How often a load starts over after a recovery has dropped its staging table.
 const MAX_RESTARTS: usize = 4;
@@ -24,7 +24,7 @@ impl Session {
     pub(super) async fn copy_files(&mut self, copy: CopyFiles, interrupt: &Interrupt) -> Result<u64> {
         let CopyFiles { target, path, style } = copy;
         let plan = Plan { target, style, zone: self.settings.get("timezone")?.into() };
-        let (files, mut restarts) = (interrupt.guard(self.files.external.list(&path)).await?, 0);
+        let (files, mut restarts) = (interrupt.guard(list_plain_files(&self.files.external, &path)).await?, 0);
         loop {
             match interrupt.guard(self.stage_files(&plan, &files)).await {
                 Err(error) if error.state == SqlState::UNAVAILABLE && restarts < MAX_RESTARTS => restarts += 1,
