@@ -19,7 +19,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-use super::lakehouse::Markers;
+use super::markers::Markers;
 use super::no_overwrite::NoOverwrite;
 use super::pattern::Pattern;
 use crate::guard::compute;

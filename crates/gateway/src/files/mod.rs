@@ -9,6 +9,7 @@ mod export;
 mod external;
 mod int96;
 mod lakehouse;
+mod markers;
 mod new_file;
 mod no_overwrite;
 mod pages;

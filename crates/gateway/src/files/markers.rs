@@ -1,0 +1,96 @@
+//! How a Delta Lake, Iceberg or Hudi table is told from plain files, by names alone.
+//!
+//! Such a table keeps the files of its earlier versions, and only its log says which rows are live. Its folder has a *marker*:
+//!
+//! | format | marker |
+//! | --- | --- |
+//! | Delta Lake | `_delta_log/` |
+//! | Iceberg | `metadata/`, with a file such as `v1.metadata.json` or a manifest |
+//! | Hudi | `.hoodie/`; and in each partition, `.hoodie_partition_metadata` |
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Error, Result, SqlState};
+
+pub const DELTA_LOG: &str = "_delta_log";
+pub const HUDI_LOG: &str = ".hoodie";
+/// It may have the extension of the table's files.
+pub const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
+pub const ICEBERG_METADATA: &str = "metadata";
+
+const ADVICE: &str = "COPY can't read such a table yet: export one snapshot to plain Parquet in another folder, with the table's \
+                      own reader, and load that";
+
+/// The name of a table format.
+type Format = &'static str;
+
+/// The URLs of the folders that have a marker.
+#[derive(Default)]
+pub struct Markers(BTreeMap<String, Format>);
+
+impl Markers {
+    /// Notes the markers that the URL of a file or a folder shows.
+    pub fn note(&mut self, url: &str) {
+        for (folder, rest) in url.match_indices('/').map(|(at, _)| (&url[..at], &url[at + 1..])) {
+            let format = match rest.split_once('/').unwrap_or((rest, "")) {
+                (DELTA_LOG, _) => "Delta Lake",
+                (name, _) if name == HUDI_LOG || name.starts_with(HUDI_PARTITION) => "Hudi",
+                (ICEBERG_METADATA, name) if is_icebergs_metadata(name) => "Iceberg",
+                _ => continue,
+            };
+            self.0.insert(folder.into(), format);
+        }
+    }
+
+    /// Fails if a file is beneath a marker, or may be beneath one above the last of its folders that `is_visible`.
+    pub fn check(&self, url: &str, is_visible: impl Fn(&str) -> bool) -> Result<()> {
+        if let Some((folder, format)) = folders_of(url).filter_map(|it| self.0.get_key_value(it)).last() {
+            return Err(refusal(format!(
+                "\"{folder}\" has the files of a table in {format} format, which include deleted and replaced rows"
+            )));
+        }
+        match folders_of(url).filter(|folder| is_visible(folder)).last() {
+            Some(top) if may_be_cut_from_table(name_of(top), name_of(url)) => Err(refusal(format!(
+                "\"{url}\" is named like a file of a Delta Lake, Iceberg or Hudi table, which may have deleted and replaced \
+                 rows, and the folder above \"{top}\" would tell. If these are plain files, give --external the folder that has \
+                 all partitions, or for a folder named \"data\" the one above it"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether a file in `metadata/` is named as Iceberg's are: `v1.metadata.json`, `00001-<uuid>.metadata.json`, a manifest list
+/// `snap-1-0-<uuid>.avro`, a manifest `<uuid>-m0.avro`, or `version-hint.text`.
+fn is_icebergs_metadata(name: &str) -> bool {
+    let is_numbered = name.trim_start_matches('v').starts_with(|it: char| it.is_ascii_digit());
+    let is_version = is_numbered && name.trim_end_matches(".gz").ends_with(".metadata.json");
+    let is_manifest = name.ends_with(".avro") && has_uuid(name) && (name.starts_with("snap-") || name.contains("-m"));
+    !name.contains('/') && (is_version || is_manifest || name == "version-hint.text")
+}
+
+/// Whether the `top` folder that can be seen, and a `file` beneath it, are named like the inside of a table: a partition such as
+/// `day=1`, or Iceberg's `data`. All three formats put a UUID in each file's name, and Iceberg's writers a task's number before it.
+fn may_be_cut_from_table(top: &str, file: &str) -> bool {
+    let is_numbered = file.bytes().take(5).all(|it| it.is_ascii_digit());
+    (top.contains('=') || top == "data" && is_numbered) && has_uuid(file)
+}
+
+fn has_uuid(name: &str) -> bool {
+    let fits =
+        |(at, byte): (usize, &u8)| if [8, 13, 18, 23].contains(&at) { *byte == b'-' } else { byte.is_ascii_hexdigit() };
+    name.as_bytes().windows(36).any(|window| window.iter().enumerate().all(fits))
+}
+
+/// The folders that a URL lies in, from the innermost on.
+pub fn folders_of(url: &str) -> impl Iterator<Item = &str> {
+    url.rmatch_indices('/').map(|(at, _)| &url[..at])
+}
+
+fn name_of(url: &str) -> &str {
+    url.rsplit_once('/').map_or(url, |(_, name)| name)
+}
+
+fn refusal(reason: String) -> Error {
+    SqlState::NOT_SUPPORTED.error(format!("{reason}. {ADVICE}"))
+}
