@@ -98,3 +98,28 @@ def test_a_followed_table_that_lags_sets_off_the_alert(stack, launch):
     stack.callback(os.kill, sender, signal.SIGCONT)
     upstream.sql("INSERT INTO t VALUES (1)")
     until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")
+
+
+def test_the_chart_shows_a_view_that_trailed_before_the_page_was_opened_and_before_a_restart(launch, page):
+    cluster = launch(**USUAL | {"workers": 2})
+    cluster.sql("CREATE TABLE t (n int)", f"CREATE MATERIALIZED VIEW slow AS SELECT {QUADRATIC} FROM t")
+    cluster.sql("INSERT INTO t VALUES (1000000)")
+    until(lambda: cluster.view("slow").staleness_seconds > 3 * PROMISE_S, "the view is stale")
+    cluster.sql("DROP MATERIALIZED VIEW slow")
+    # How far the line rises above the axis, in multiples of the promise.
+    peak = """() => {
+        const top = (selector) => document.querySelector(`#staleness ${selector}`).getBBox().y;
+        return (top('.grid') - top('.line')) / (top('.grid') - top('.limit'));
+    }"""
+    for _ in range(2):
+        page.goto(cluster.workers[1].http)
+        expect(page.locator("#staleness .line")).to_have_count(1)
+        assert page.evaluate(peak) > 2.5
+        assert (
+            cluster.value("SELECT max(trailed_until - whole_at) FROM seamline.trailing_history").seconds
+            > 2.5 * PROMISE_S
+        )
+        page.goto("about:blank")
+        cluster.kill()
+        cluster.start()
+        patiently(cluster.sql, "FLUSH")

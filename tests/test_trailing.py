@@ -236,6 +236,26 @@ def test_a_transaction_gets_the_errors_of_a_trailing_view_and_no_others(cluster,
     assert_a_transaction_reads_the_same_while_it_trails(cluster, query, read)
 
 
+def test_a_transaction_that_computes_a_trailing_view_quotes_no_row_that_its_client_may_not_read(cluster):
+    cluster.sql("CREATE TABLE t (value text); INSERT INTO t VALUES ('confidential'); CREATE TABLE banned (id int)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT * FROM (SELECT value::int FROM t) q WHERE {UNBANNED}")
+    cluster.sql("CREATE ROLE bob; GRANT SELECT ON v, plain TO bob")
+    with cluster.connect() as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+        def read_while_it_trails():
+            for statement in ["INSERT INTO banned SELECT generate_series(1, 1000)", "TRUNCATE banned", "BEGIN READ ONLY"]:
+                connection.execute(statement)
+            connection.execute("SET LOCAL ROLE bob; SELECT * FROM plain")
+            found = outcome(connection, "SELECT * FROM v")
+            connection.execute("ROLLBACK")
+            assert found.sqlstate == "22P02" and "confidential" not in found.message
+            return any("computing its query" in notice for notice in notices)
+
+        until(read_while_it_trails, "a transaction has met the view as it trails")
+
+
 def test_a_transaction_gets_the_error_of_a_trailing_view_beneath_the_one_that_it_reads(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, value text)", "INSERT INTO t VALUES (1, '7'), (2, 'seven')")
     cluster.sql("CREATE TABLE banned (id int)", f"CREATE MATERIALIZED VIEW numbers AS SELECT id, value::int FROM t WHERE {UNBANNED}")

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::str::FromStr;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -281,6 +281,26 @@ pub struct Trailing {
     views: BTreeMap<RelationId, (Overrun, Option<Epoch>)>,
     /// For each of those epochs, when its barrier was sent, and where its commit's record is.
     earlier: BTreeMap<Epoch, (SystemTime, Extent)>,
+    /// The [history](Self::history) through the commit before. It is only for show, and empty unless a view has trailed lately.
+    #[serde(default)]
+    history: Vec<TrailingPeriod>,
+}
+
+/// For how long a [`TrailingPeriod`] is remembered after its end.
+const HISTORY_AGE: Duration = Duration::from_secs(3600);
+/// The most periods in a commit record, at some 30 bytes each.
+const MAX_PERIODS: usize = 64;
+
+/// A series of commits at which the stalest view had the same last whole result. At any time within it, the cluster's
+/// staleness was the time since `whole_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrailingPeriod {
+    /// That view.
+    pub view: RelationId,
+    /// When the barrier of its last whole result was sent.
+    pub whole_at: SystemTime,
+    /// When that of the last commit in the series was.
+    pub until: SystemTime,
 }
 
 /// The commit that has a view's last whole result.
@@ -298,7 +318,8 @@ impl Trailing {
     /// For the commit that follows `previous`, whose catalog was `catalog`, if these views trail at it. It is complete
     /// unless it [lacks](Self::lacks) the record of `previous`.
     pub fn after(previous: Option<&Commit>, catalog: &Catalog, causes: BTreeMap<RelationId, Overrun>) -> Self {
-        let mut trailing = Self::default();
+        let history = previous.map(|it| it.trailing.history(it.barrier_at)).unwrap_or_default();
+        let mut trailing = Self { history, ..Self::default() };
         for (view, cause) in causes {
             let was_ready = catalog.get(view).is_some_and(|view| view.is_ready());
             let whole = previous.filter(|_| was_ready).and_then(|previous| previous.last_whole(view));
@@ -306,6 +327,25 @@ impl Trailing {
             trailing.earlier.extend(whole.and_then(|it| Some((it.epoch, (it.barrier_at, it.record?)))));
         }
         trailing
+    }
+
+    /// The recent periods in which views have trailed, oldest first, through this commit, whose barrier was sent at `now`.
+    /// Where there are too many, the one that counts least is forgotten: the shortest for the time since its end.
+    pub fn history(&self, now: SystemTime) -> Vec<TrailingPeriod> {
+        let mut periods = self.history.clone();
+        let whole_at = |(&view, (_, epoch)): (_, &(_, Option<Epoch>))| Some((self.earlier.get(&(*epoch)?)?.0, view));
+        if let Some((whole_at, view)) = self.views.iter().filter_map(whole_at).min() {
+            periods.pop_if(|last| last.whole_at == whole_at);
+            periods.push(TrailingPeriod { view, whole_at, until: now });
+        }
+        let between = |from, to: SystemTime| to.duration_since(from).unwrap_or_default();
+        periods.retain(|period| between(period.until, now) < HISTORY_AGE);
+        if periods.len() > MAX_PERIODS {
+            let weight = |it: &TrailingPeriod| between(it.whole_at, it.until).div_duration_f64(between(it.until, now));
+            let least = (0..MAX_PERIODS).min_by(|&a, &b| weight(&periods[a]).total_cmp(&weight(&periods[b])));
+            periods.remove(least.expect("there are many"));
+        }
+        periods
     }
 
     /// Whether some view was last whole at `commit`, whose record has yet to be [added](Self::add).

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::RelationId;
+
 /// A result whose error can be shown to a client.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -105,7 +107,7 @@ impl SqlState {
 
     /// An error with this state.
     pub fn error(self, message: impl fmt::Display) -> Error {
-        Error { state: self, message: message.to_string(), position: None }
+        Error { state: self, message: message.to_string(), position: None, withheld: None }
     }
 }
 
@@ -124,9 +126,37 @@ pub struct Error {
     pub message: String,
     /// The character of the statement's text that is to blame, counted from 1.
     pub position: Option<u32>,
+    /// A fuller message, which [quotes rows](crate::withheld). It is neither stored nor sent to another node.
+    #[serde(skip)]
+    pub withheld: Option<Box<Withheld>>,
+}
+
+/// The text of an error that only some may see.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Withheld {
+    /// The table or materialized view that fails.
+    pub relation: RelationId,
+    pub(crate) message: String,
+}
+
+/// Leaves out the message, as this may be logged.
+impl fmt::Debug for Withheld {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Withheld").field("relation", &self.relation).finish_non_exhaustive()
+    }
 }
 
 impl Error {
+    /// The same error, with any withheld text as its message. The caller must have checked its reader's rights.
+    pub fn revealed(self) -> Self {
+        Self { message: self.withheld.map_or(self.message, |it| it.message), withheld: None, ..self }
+    }
+
+    /// Whether a query's expression may have raised it for a row's values, as opposed to the query having failed to run.
+    pub fn is_of_a_row(&self) -> bool {
+        self.state.as_str().starts_with('2') || self.state == SqlState::NOT_SUPPORTED
+    }
+
     /// Whether stored data is lost, which no retry will mend.
     pub fn is_damage(&self) -> bool {
         [SqlState::CORRUPT, SqlState::MISSING, SqlState::UNREADABLE].contains(&self.state)

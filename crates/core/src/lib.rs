@@ -33,6 +33,7 @@ pub mod take;
 pub mod terms;
 pub mod unread_fields;
 pub mod user;
+pub mod withheld;
 pub mod write;
 
 mod authorize;

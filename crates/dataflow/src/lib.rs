@@ -45,6 +45,7 @@ pub use host::spending::Spending;
 pub use host::{Host, Tuning};
 pub use read::change_feed::change_feed;
 pub use read::lookups::Lookups;
+pub use read::unreadable::unreadable;
 pub use read::{read, read_unchecked, sample, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use runtime::scans::Scans;

@@ -28,17 +28,21 @@ const SECTIONS: [(&str, &str); 4] = [
     ),
     (
         "Sources",
-        "SELECT table_name, connector, state, rejected, error, rejected_example FROM seamline.sources \
-         ORDER BY error IS NULL, rejected = 0, state = 'running', table_name",
+        "SELECT table_name, connector, \
+         CASE WHEN state = 'running' AND u.name IS NOT NULL THEN 'unreadable' ELSE state END AS state, \
+         rejected, s.error, rejected_example FROM seamline.sources s LEFT JOIN seamline.unreadable u ON u.name = table_name \
+         ORDER BY s.error IS NULL, u.name IS NULL, rejected = 0, s.state = 'running', table_name",
     ),
     (
         "Views",
-        "SELECT name, CASE WHEN trailing THEN 'trailing' ELSE state END AS state, \
+        "SELECT name, CASE WHEN state = 'ready' AND sqlstate IS NOT NULL THEN 'unreadable' \
+         WHEN trailing THEN 'trailing' ELSE state END AS state, \
          round(staleness_seconds::numeric, 1) AS staleness_s, round(100 * cpu_cores) AS cpu_percent, \
          pg_size_pretty(stored_bytes) AS stored, \
          CASE state WHEN 'backfilling' THEN rows_scanned || ' of ' || rows_total END AS rows_scanned, \
-         round(nullif(eta_seconds, 0)) AS eta_s, throttled_by, error FROM seamline.views v \
-         ORDER BY error IS NULL, NOT trailing, v.state, CASE WHEN error IS NULL THEN cpu_cores END DESC NULLS LAST, name",
+         round(nullif(eta_seconds, 0)) AS eta_s, throttled_by, v.error \
+         FROM seamline.views v LEFT JOIN seamline.unreadable USING (name) \
+         ORDER BY sqlstate IS NULL, NOT trailing, v.state, CASE WHEN sqlstate IS NULL THEN cpu_cores END DESC NULLS LAST, name",
     ),
     (
         "Latest commits",

@@ -28,7 +28,7 @@ pub use introspect::pg_catalog::load_pg_catalog;
 pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use introspect::system::lag_seconds;
 pub use parse::{Control, TransactionMode};
-pub use parsed::{Description, Parsed, SHORT_TEXT_BYTES, error_check, parse};
+pub use parsed::{Description, Parsed, SHORT_TEXT_BYTES, error_check, parse, verification_of};
 pub use read::{Effort, Field, LookupPlan, Query, limit_reads, move_long_reads};
 pub use scalar::SqlCompiler;
 pub use statement::batch::RowWrites;

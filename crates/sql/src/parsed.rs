@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::visit_relations;
-use seamline_core::Result;
 use seamline_core::binding::Binding;
 use seamline_core::ipc::column_bytes;
 use seamline_core::memory::measured;
+use seamline_core::{Catalog, RelationId, Result};
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
@@ -17,6 +18,7 @@ use crate::read::{Field, LookupPlan, Query};
 use crate::statement::Statement;
 use crate::statement::batch::RowWrites;
 use crate::statement::explain::Explain;
+use crate::statement::verify::Verification;
 use crate::statistics::Statistics;
 use crate::value::Type;
 
@@ -48,6 +50,15 @@ pub fn error_check(context: &Context, view: &str) -> Result<Option<Query>> {
     match parse(&format!("SELECT count(*) FROM {}", parse::quote_qualified(view)))?[0].plan(context, &[])? {
         Statement::Query(query) => Ok(query.rel.can_fail().then_some(query)),
         _ => unreachable!("a SELECT is a query"),
+    }
+}
+
+/// `VERIFY` of a materialized view, for a commit with this `catalog` and `time`. No rights are checked.
+pub fn verification_of(catalog: &Catalog, time: SystemTime, view: RelationId) -> Result<Verification> {
+    let name = parse::quote_qualified(catalog.get(view).map_or("", |view| &view.name));
+    match parse(&format!("VERIFY MATERIALIZED VIEW {name}"))?[0].plan(&Context::of_the_cluster(catalog, time), &[])? {
+        Statement::Verify(verification) => Ok(verification),
+        _ => unreachable!("it is a VERIFY"),
     }
 }
 

@@ -9,7 +9,7 @@ use super::access_history::Identity;
 use super::name::split;
 use crate::access::{Acl, Grant, Principal, Privileges, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
-use crate::{Error, RelationId, Result, SqlState};
+use crate::{Result, SqlState};
 
 /// What a comment is on: an object, or its column at this index.
 pub type Commented = (Securable, Option<usize>);
@@ -158,22 +158,6 @@ impl Catalog {
     /// The comments on one object and on its columns.
     pub fn comments_on(&self, object: &Securable) -> impl Iterator<Item = (&Commented, &Arc<str>)> {
         self.comments.range((object.clone(), None)..=(object.clone(), Some(usize::MAX)))
-    }
-
-    /// An `error` of a relation beneath a view, for those who may read only the view. A table's rejected values are left out.
-    pub fn error_for_views(&self, beneath: RelationId, error: Error) -> Error {
-        let table = self.get(beneath).filter(|it| it.source.is_some() && error.state == SqlState::DATA_EXCEPTION);
-        let Some((table, rejects)) = table.and_then(|it| Some((it, self.get(it.rejects_id(beneath))?))) else {
-            return error;
-        };
-        let trouble = match table.follows_database() {
-            true => "can't hold a value that upstream has",
-            false => "may be out of date, as it has rejected a message",
-        };
-        let (table, rejects) = (&table.name, &rejects.name);
-        error.state.error(format!(
-            "table \"{table}\" {trouble}. \"{rejects}\" lists it, and a read of the table says what to do"
-        ))
     }
 
     /// What an error calls an object, if that exists.

@@ -7,7 +7,7 @@ mod lookup;
 mod sessions;
 mod status;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use std::time::SystemTime;
@@ -30,7 +30,7 @@ pub use crate::command::{Command, Outcome};
 pub use crate::expr::Read;
 use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};
-use crate::{Catalog, Changes, Epoch, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, Error, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -192,7 +192,13 @@ pub trait Snapshot: Send + Sync {
     /// Fails with `NOT_READY` for an unfinished or trailing view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
 
-    /// The same of a table's stored rows, even while its source makes it unreadable. This is for its connector.
+    /// The error that [`Self::read`] gives for all columns, for each of the `relations` that has a lasting one. They must include
+    /// all that they read. It reads no rows of healthy relations, and leaves out what the store doesn't tell within a second.
+    async fn unreadable(&self, _relations: BTreeSet<RelationId>) -> BTreeMap<RelationId, Error> {
+        BTreeMap::new()
+    }
+
+    /// Reads a table's stored rows, even while its source makes it unreadable. This is for its connector.
     async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
         self.read(read).await
     }

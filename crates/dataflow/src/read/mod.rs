@@ -6,6 +6,7 @@
 pub mod access;
 pub mod change_feed;
 pub mod lookups;
+pub mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -220,25 +221,34 @@ impl Reader {
         // A view fails if any that it is built on does. Those come first, as they are the cause.
         for view in catalog.with_all_upstream(relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
-            for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
-                match catalog.get(view).filter(|table| table.source.is_some()) {
-                    Some(table) if table.follows_database() => {
-                        Box::pin(self.check_rejects(member, view, table)).await?
-                    }
-                    Some(table) => Box::pin(self.check_rejected_messages(member, catalog, view, table)).await?,
-                    None => Box::pin(self.check_errors(member, view)).await?,
+            self.check_stored(commit, catalog, view).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if any worker holds an error of this view, or a reject that blocks this table. Their values are withheld.
+    async fn check_stored(&self, commit: &Commit, catalog: &Catalog, id: RelationId) -> Result<()> {
+        for member in commit.members.iter().filter(|member| member.failing.contains(&id)) {
+            let withhold = |error| catalog.failure_of_table(id, error);
+            match catalog.get(id).filter(|table| table.source.is_some()) {
+                Some(table) if table.follows_database() => {
+                    Box::pin(self.check_rejects(member, id, table)).await.map_err(withhold)?
                 }
+                Some(table) => {
+                    Box::pin(self.check_rejected_messages(member, catalog, id, table)).await.map_err(withhold)?
+                }
+                None => Box::pin(self.check_errors(member, catalog, id)).await?,
             }
         }
         Ok(())
     }
 
     /// Fails with one of the errors that this member holds for a view, if it has any.
-    async fn check_errors(&self, member: &Member, view: RelationId) -> Result<()> {
+    async fn check_errors(&self, member: &Member, catalog: &Catalog, view: RelationId) -> Result<()> {
         let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
         let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
         let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
-        Err(SqlState::new(state).error(message))
+        Err(catalog.failure_of_view(view, SqlState::new(state).error(message)))
     }
 
     /// Fails if this member lists any value upstream that a followed table can't hold.

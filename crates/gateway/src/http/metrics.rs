@@ -60,7 +60,7 @@ pub(super) async fn scrape(
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
         metrics.of_costs(snapshot.catalog(), &costs);
         source_lag = status.as_ref().map_or(0.0, |status| metrics.of_sources(snapshot.catalog(), status));
-        metrics.of_source_errors(&*snapshot).await;
+        metrics.of_errors(&*snapshot).await;
     }
     if let Some(status) = status {
         metrics.of_cluster(&status, source_lag);
@@ -168,15 +168,15 @@ impl Metrics {
         readable.filter_map(|(id, _)| lag_seconds(lags.get(&id)?)).fold(0.0, f64::max)
     }
 
-    async fn of_source_errors(&mut self, snapshot: &dyn Snapshot) {
+    async fn of_errors(&mut self, snapshot: &dyn Snapshot) {
         let (catalog, (rejected, errors)) =
             (snapshot.catalog(), tokio::join!(rejected(snapshot), unreadable(snapshot)));
         let counts = catalog.iter().filter_map(|(id, table)| Some((table, rejected.get(&id)?.count)));
         let counts = counts.map(|(table, count)| (vec![label("table", &table.name)], count as f64));
         self.gauges("seamline_source_rejected", "Rows in a source's rejects table", counts);
-        let unreadable = catalog.iter().filter(|(id, relation)| errors.contains_key(id) && relation.index().is_none());
+        let unreadable = catalog.iter().filter(|(id, _)| errors.contains_key(id));
         let unreadable = unreadable.map(|(_, relation)| (vec![label("relation", &relation.name)], 1.0));
-        self.gauges("seamline_unreadable", "Tables and views that can't be read because of a source", unreadable);
+        self.gauges("seamline_unreadable", "Tables and views that can't be read", unreadable);
     }
 
     /// An index counts as a view. Those without a name may be described alike, and then add up.

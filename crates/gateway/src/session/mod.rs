@@ -26,6 +26,7 @@ mod subscribe;
 mod temporary;
 mod trailing;
 mod transaction;
+mod withheld;
 
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_core::access::{AccessChange, Privileges, Role};
+use seamline_core::access::AccessChange;
 use seamline_core::binding::Binding;
 use seamline_core::cluster::Command;
 use seamline_core::login::Actor;
@@ -19,10 +19,6 @@ use super::{Planned, Session};
 pub struct Permit {
     pub(super) binding: Arc<Binding>,
     pub(super) catalog: Arc<Catalog>,
-}
-
-fn quotes_a_reject(error: &Error) -> bool {
-    error.state == SqlState::DATA_EXCEPTION && error.message.starts_with("table \"")
 }
 
 impl Session {
@@ -79,27 +75,6 @@ impl Session {
         }
         self.permit = Some(permit);
         Ok(())
-    }
-
-    /// An `error` as the client may see it. That of a table with rejects quotes a value, and also fails the reads of its views.
-    pub async fn censored(&mut self, error: Error) -> Error {
-        if quotes_a_reject(&error) { self.censor().await(error) } else { error }
-    }
-
-    /// What does that to any error, as of the latest commit.
-    pub(super) async fn censor(&mut self) -> impl Fn(Error) -> Error + use<> {
-        let latest = self.cluster.unconfirmed_snapshot().await.map(|it| it.catalog().clone());
-        let (catalog, actor) = (latest.unwrap_or_default(), self.actor());
-        move |error| {
-            let has = |need| actor.rights(&catalog).is_ok_and(|rights| rights.require(&need).is_ok());
-            let is_named = |name: &str| error.message.starts_with(&format!("table \"{name}\" "));
-            match catalog.iter().find(|(_, table)| table.source.is_some() && is_named(&table.name)) {
-                _ if !quotes_a_reject(&error) || has(Need::Role(Role::Reader)) => error,
-                Some((table, _)) if has(Need::on(table, Privileges::SELECT)) => error,
-                Some((table, _)) => catalog.error_for_views(table, error),
-                None => error.state.error("a table that the statement reads has rejects"),
-            }
-        }
     }
 
     /// Fails unless the client may act as the role that it has just set.

@@ -147,8 +147,12 @@ impl Session {
                 let planned = self.in_context(plain.clone(), &*snapshot, planning(None)).await?;
                 let is_whole = matches!(&planned.statement, Statement::Query(query) if query.computes_whole_view());
                 let mut unchecked = trailing_beneath(&relations, &catalog, |id| trailing.cause(id).is_some());
-                unchecked.retain(|&id| !(is_whole && relations.len() == 1 && id == view));
-                for id in unchecked {
+                // The statement's own errors would quote the view's upstream as they are.
+                let may_quote = self.actor().rights(&catalog)?.may_see_rows_behind(view);
+                unchecked.retain(|&id| !(is_whole && may_quote && relations.len() == 1 && id == view));
+                // Upstream first, so that each error is put down to the view that raises it.
+                let in_order = catalog.in_dependency_order().into_iter().map(|(id, _)| id);
+                for id in Vec::from_iter(in_order.filter(|id| unchecked.contains(id))) {
                     self.check_for_errors(id, &plain, &snapshot).await?;
                 }
                 return Ok((planned, snapshot));
@@ -181,6 +185,7 @@ impl Session {
             let running = query.run(self.cluster.clone(), snapshot.clone());
             let whole = self.evaluate(async { running.await?.try_collect::<Vec<_>>().await });
             outcome = timeout(MAX_ERROR_CHECK, whole).await.unwrap_or(Err(too_costly)).map(drop);
+            outcome = outcome.map_err(|it| if it.is_of_a_row() { plain.failure_of_view(view, it) } else { it });
         }
         self.transaction().pin.iter_mut().for_each(|pin| pin.error_checks.push((view, outcome.clone())));
         outcome

@@ -7,7 +7,7 @@
 //! that, and one that doesn't checks the log against its [`Mirror`] in the bucket. Or another log may have taken
 //! its place, which only the worker's [lease](super::lease) rules out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
@@ -351,6 +351,11 @@ impl Snapshot for Pinned {
             Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
             None => reading.await,
         }
+    }
+
+    async fn unreadable(&self, relations: BTreeSet<RelationId>) -> BTreeMap<RelationId, Error> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        seamline_dataflow::unreadable(host, caller, &self.commit, &self.visible_catalog, relations).await
     }
 
     async fn look_up(&self, lookup: &Lookup) -> Result<Option<RecordBatch>> {

@@ -83,7 +83,7 @@ pub struct Context<'a> {
 
 impl<'a> Context<'a> {
     /// That of work which the cluster does by itself, for no session.
-    fn of_the_cluster(catalog: &'a Catalog, now: SystemTime) -> Self {
+    pub(crate) fn of_the_cluster(catalog: &'a Catalog, now: SystemTime) -> Self {
         let (epoch, actor) = (Epoch::default(), Actor::ANONYMOUS);
         Self { catalog, epoch, epoch_time: now, now, setting: &|_| None, actor, pid: 0 }
     }

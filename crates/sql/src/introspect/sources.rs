@@ -1,4 +1,4 @@
-//! What is wrong with the tables that have a source, for system views and metrics.
+//! What is wrong with tables, their sources and views, for system views and metrics.
 //!
 //! These answers read stored rows, and people need the rest of a status most when the store is failing. So each has a
 //! deadline, after which it is left out.
@@ -9,9 +9,10 @@ use std::time::Duration;
 use arrow::array::AsArray;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::Selection;
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Error, RelationId, Result};
 use tokio::time::timeout;
 
 /// How long one table's answer may take.
@@ -26,24 +27,10 @@ pub struct Rejected {
     pub example: Option<String>,
 }
 
-/// The error that reads give, for each table that its source makes unreadable, and for each view on such a table.
-pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, String> {
-    let probe = async |id| {
-        // The streams are not polled, so this reads no rows of a sound table.
-        let error = timeout(DEADLINE, snapshot.read(everything(id, Vec::new()))).await.ok()?.err()?;
-        [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state).then_some((id, error))
-    };
-    let mut errors = BTreeMap::from_iter(join_all(tables(snapshot).map(probe)).await.into_iter().flatten());
-    let catalog = snapshot.catalog();
-    if errors.is_empty() {
-        return BTreeMap::new();
-    }
-    for (id, view) in catalog.in_dependency_order() {
-        let inherited =
-            view.upstream().into_iter().find_map(|it| Some(catalog.error_for_views(it, errors.get(&it)?.clone())));
-        errors.extend(inherited.map(|error| (id, error)));
-    }
-    errors.into_iter().map(|(id, error)| (id, error.message)).collect()
+/// The error that reads give, for each table and view that can't be read.
+pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, Error> {
+    let is_read = |it: &Relation| matches!(it.noun(), Noun::Table | Noun::PlainView | Noun::MaterializedView);
+    snapshot.unreadable(snapshot.catalog().iter().filter(|(_, it)| is_read(it)).map(|(id, _)| id).collect()).await
 }
 
 /// What each table's source has rejected.
@@ -63,7 +50,8 @@ async fn summarize(snapshot: &dyn Snapshot, rejects: RelationId) -> Result<Rejec
     Ok(Rejected { count, example })
 }
 
-fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = RelationId> {
+/// The tables that have a source.
+pub(super) fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = RelationId> {
     snapshot.catalog().iter().filter(|(_, table)| table.source.is_some()).map(|(id, _)| id)
 }
 

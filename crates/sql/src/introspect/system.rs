@@ -16,9 +16,9 @@ use seamline_core::cluster::{
 use seamline_core::expr::Selection;
 use seamline_core::rights::Rights;
 use seamline_core::source::{Sink, SourceState};
-use seamline_core::{Catalog, RelationId, Result};
+use seamline_core::{Catalog, Error, RelationId, Result};
 
-use super::sources::{rejected, unreadable};
+use super::sources::{rejected, tables, unreadable};
 use crate::value::{Type, time};
 
 /// The last of `seamline.views`, for which all workers are asked.
@@ -40,6 +40,8 @@ pub enum SystemView {
     Dependencies,
     Storage,
     Sessions,
+    Unreadable,
+    TrailingHistory,
 }
 
 impl SystemView {
@@ -57,6 +59,8 @@ impl SystemView {
         Self::Dependencies,
         Self::Storage,
         Self::Sessions,
+        Self::Unreadable,
+        Self::TrailingHistory,
     ];
 
     pub fn named(name: &str) -> Option<Self> {
@@ -77,6 +81,8 @@ impl SystemView {
             Self::Dependencies => "dependencies",
             Self::Storage => "storage",
             Self::Sessions => "sessions",
+            Self::Unreadable => "unreadable",
+            Self::TrailingHistory => "trailing_history",
         }
     }
 
@@ -131,6 +137,8 @@ impl SystemView {
                 &[("name", Text), ("cpu_seconds", Double), ("cpu_cores", Double), ("stored_bytes", BigInt)]
             }
             Self::Dependencies => &[("name", Text), ("kind", Text), ("upstream", Text)],
+            Self::Unreadable => &[("name", Text), ("kind", Text), ("sqlstate", Text), ("error", Text)],
+            Self::TrailingHistory => &[("name", Text), ("whole_at", TimestampTz), ("trailed_until", TimestampTz)],
             Self::Users => &[("name", Text), ("role", Text)],
             Self::Nodes => &[
                 ("name", Text),
@@ -176,7 +184,8 @@ impl SystemView {
             Self::Views => {
                 let wants_costs = wanted.iter().any(|&column| column >= self.columns().len() - COST_COLUMNS);
                 let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
-                let errors = unreadable(snapshot).await;
+                let wants_errors = wanted.iter().any(|&column| self.columns()[column].0 == "error");
+                let errors = if wants_errors { unreadable(snapshot).await } else { BTreeMap::new() };
                 return Ok(views(&cluster.status().await?.views, &errors, &costs));
             }
             Self::Indexes => return Ok(indexes(snapshot.catalog(), &*cluster.costs().await)),
@@ -187,6 +196,8 @@ impl SystemView {
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
+            Self::Unreadable => unreadable_relations(snapshot).await,
+            Self::TrailingHistory => trailing_history(snapshot),
             Self::Users => users(snapshot.catalog()),
             Self::Storage => storage(snapshot).await?,
             Self::Sessions => cluster.sessions().await?.into_iter().map(session).collect(),
@@ -211,10 +222,10 @@ fn texts<'a>(values: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {
 }
 
 /// The columns of `seamline.views`. It is polled and has hundreds of rows, so they aren't made as text.
-fn views(views: &[ViewStatus], source_errors: &BTreeMap<RelationId, String>, costs: &Costs) -> Vec<ArrayRef> {
+fn views(views: &[ViewStatus], read_errors: &BTreeMap<RelationId, Error>, costs: &Costs) -> Vec<ArrayRef> {
     let errors = views.iter().map(|view| match &view.state {
         ViewState::Failed(error) => Some(error.message.as_str()),
-        _ => source_errors.get(&view.id).map(String::as_str),
+        _ => read_errors.get(&view.id).map(|error| error.message.as_str()),
     });
     let columns = [
         texts(views.iter().map(|view| Some(view.name.as_str()))),
@@ -237,6 +248,21 @@ fn costs_of(relations: impl Iterator<Item = RelationId>, costs: &Costs) -> [Arra
         Arc::new(Float64Array::from_iter(costs.iter().map(|&cost| Some(rounded(cost?.spent.cores))))),
         Arc::new(Int64Array::from_iter(costs.iter().map(|&cost| Some(cost?.bytes as i64)))),
     ]
+}
+
+async fn unreadable_relations(snapshot: &dyn Snapshot) -> Vec<Row> {
+    let row = |(id, error): (RelationId, Error)| {
+        let relation = snapshot.catalog().get(id)?;
+        Some(vec![text(&relation.name), text(relation.noun()), text(error.state.as_str()), text(error.message)])
+    };
+    unreadable(snapshot).await.into_iter().filter_map(row).collect()
+}
+
+/// The name of a view that has been dropped since is NULL.
+fn trailing_history(snapshot: &dyn Snapshot) -> Vec<Row> {
+    let periods = snapshot.trailing().map(|it| it.history(snapshot.time())).unwrap_or_default();
+    let name = |view| text(snapshot.catalog().describe(snapshot.catalog().get(view)?));
+    periods.into_iter().map(|period| vec![name(period.view), at(period.whole_at), at(period.until)]).collect()
 }
 
 /// Each user with its highest built-in role, which it may have through a group.
@@ -335,7 +361,9 @@ fn commit(commit: CommitStatus) -> Row {
 async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> Vec<Row> {
     let wants_rejects = wanted.iter().any(|&column| SystemView::Sources.columns()[column].0.starts_with("rejected"));
     let rejected = if wants_rejects { rejected(snapshot).await } else { Default::default() };
-    let errors = unreadable(snapshot).await;
+    let errors = snapshot.unreadable(tables(snapshot).collect()).await;
+    // The binder hides this column from those who may not read the table.
+    let read_error = |id| text(errors.get(&id)?.clone().revealed().message);
     let row = |(id, table): (RelationId, &Arc<Relation>)| {
         let source = table.source.as_ref()?;
         let (state, error) = match (&source.state, status.sources_down.get(&id)) {
@@ -343,7 +371,7 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
             (_, Some(reason)) => ("down", text(reason)),
             (SourceState::Copying, None) => ("copying", None),
             (SourceState::Recopying { reason, .. }, None) => ("copying", text(reason)),
-            (SourceState::Ready | SourceState::Bound(_), None) => ("running", errors.get(&id).and_then(text)),
+            (SourceState::Ready | SourceState::Bound(_), None) => ("running", read_error(id)),
         };
         let (count, example) = rejected.get(&id).map(|it| (text(it.count), it.example.clone())).unwrap_or_default();
         let (name, connector) = (text(&table.name), text(&source.connector));

@@ -8,6 +8,7 @@ mod as_of;
 mod clock;
 mod clock_errors;
 mod decorrelate;
+mod failing_rows;
 mod group_early;
 mod guard;
 mod idioms;
@@ -39,6 +40,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
+pub use self::failing_rows::FailingRow;
 pub use self::guard::Reach;
 pub use self::infer::rejects_nulls;
 pub use self::joins::{Broadcasts, JoinPlanner};

@@ -214,7 +214,7 @@ impl Comparison {
 }
 
 /// The source of one statement's [`Id`]s.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ids(Id);
 
 impl Ids {

@@ -1,4 +1,5 @@
 // Staleness and throughput, from the commits that the leader remembers and those that this page has seen since.
+// The periods in which views trailed come from the latest commit, so they outlast every node.
 
 import { $, count, duration, show, svg } from "./draw.js";
 
@@ -6,6 +7,8 @@ export const PROMISED_S = 5;
 const LONGEST_S = 600;
 /** Commits come at any time and changes in bursts, so a point stands for at least this long. */
 const STEP_S = 2;
+/** Two times of one barrier differ by less. */
+const ROUNDING_S = 0.001;
 const MARGIN = { left: 38, top: 8, bottom: 20 };
 
 let history = [];
@@ -16,7 +19,7 @@ export function stalestView(views) {
 }
 
 /** Draws both. Returns the seconds since the last commit's barrier, and those for which writers had been held back by then. */
-export function drawCharts({ now, commits, views }) {
+export function drawCharts({ now, commits, views, trailed }) {
   const known = history.at(-1)?.epoch ?? -1;
   for (const { epoch, barrier, committed, row_count, held_back_seconds } of commits.filter((commit) => +commit.epoch > known)) {
     history.push({ epoch: +epoch, barrier: +barrier, committed: +committed, rows: +row_count, heldBack: +held_back_seconds, trailedBy: 0 });
@@ -25,6 +28,11 @@ export function drawCharts({ now, commits, views }) {
   if (!history.length) return { age: 0, heldBack: 0 };
   const last = history.at(-1);
   const age = Math.max(0, now - last.barrier);
+  const periods = trailed.map(({ since, until }) => ({ since: +since, until: +until }));
+  for (const commit of history) {
+    const period = periods.find(({ since, until }) => since < commit.barrier && commit.barrier <= until + ROUNDING_S);
+    if (period) commit.trailedBy = commit.barrier - period.since;
+  }
   last.trailedBy = Math.max(0, (stalestView(views)?.staleness_seconds ?? 0) - age);
   const stalenessAt = (time, { barrier, trailedBy, heldBack }) => Math.max(0, time - barrier) + trailedBy + heldBack;
 
@@ -43,11 +51,22 @@ export function drawCharts({ now, commits, views }) {
   const span = +$("span").value;
 
   const tone = latest > PROMISED_S ? "bad" : "good";
-  chart($("staleness"), [...staleness, [0, latest]], { span, tone, limit: PROMISED_S, label: (s) => `${count(s)} s` });
+  const earlier = trailingBefore(periods, now - span, history[0].barrier).map(([time, value]) => [time - now, value]);
+  chart($("staleness"), [...earlier, ...staleness, [0, latest]], { span, tone, limit: PROMISED_S, label: (s) => `${count(s)} s` });
   chart($("throughput"), [...throughput, [0, rate]], { span, tone: "busy", label: count });
   $("staleness-now").textContent = duration(latest);
   $("throughput-now").textContent = count(Math.round(rate));
   return { age, heldBack: last.heldBack };
+}
+
+/** Times and stalenesses that outline the `periods` between `start` and `end`, for when no commits are known. */
+function trailingBefore(periods, start, end) {
+  const points = [];
+  for (const { since, until } of periods) {
+    const [from, to] = [Math.max(since, points.at(-1)?.[0] ?? start), Math.min(until, end)];
+    if (from < to) points.push([from, from - since], [to, to - since], [to, 0]);
+  }
+  return points;
 }
 
 /** `points` are seconds from now, and values. */

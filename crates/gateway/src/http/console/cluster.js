@@ -33,7 +33,7 @@ async function select(...queries) {
 }
 
 export async function overview() {
-  const [[{ now }], commits, nodes, views, indexes, edges, sources, connectors] = await select(
+  const [[{ now }], commits, nodes, views, indexes, edges, sources, connectors, unreadable, trailed] = await select(
     "SELECT extract(epoch FROM clock_timestamp()) AS now FROM seamline.nodes LIMIT 1",
     `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count,
      held_back_seconds FROM seamline.commits ORDER BY epoch`,
@@ -44,6 +44,8 @@ export async function overview() {
     "SELECT table_name, state, error, rejected, rejected_example FROM seamline.sources WHERE error IS NOT NULL OR rejected > 0",
     `SELECT table_name AS name, 'from ' || connector AS kind, state, error, lag_seconds, lag_messages FROM seamline.sources UNION ALL
      SELECT name, 'to ' || connector, state, error, lag_seconds, NULL FROM seamline.sinks ORDER BY error, kind, name`,
+    "SELECT name, error FROM seamline.unreadable",
+    "SELECT extract(epoch FROM whole_at) AS since, extract(epoch FROM trailed_until) AS until FROM seamline.trailing_history ORDER BY 2",
   );
   // Each comes after those that it reads.
   const relations = new Map();
@@ -51,12 +53,15 @@ export async function overview() {
     if (!relations.has(name)) relations.set(name, { name, kind, upstream: [] });
     if (upstream !== null) relations.get(name).upstream.push(upstream);
   }
-  for (const { name, state, error } of views) {
-    Object.assign(relations.get(name) ?? {}, { state: state === "ready" && error ? "unreadable" : state });
+  for (const { name, state } of views) Object.assign(relations.get(name) ?? {}, { state });
+  for (const { table_name, state } of sources) {
+    Object.assign(relations.get(table_name) ?? {}, { state: state === "running" ? "rejecting" : state });
   }
-  for (const { table_name, state, error } of sources) {
-    const trouble = state !== "running" ? state : error ? "unreadable" : "rejecting";
-    Object.assign(relations.get(table_name) ?? {}, { state: trouble });
+  // Any other state, such as `failed` or `copying`, already says that a relation can't be read, and why.
+  const errors = new Map(unreadable.map(({ name, error }) => [name, error]));
+  for (const it of [...relations.values(), ...views, ...connectors].filter(({ name }) => errors.has(name))) {
+    it.error ??= errors.get(it.name);
+    if ([undefined, "ready", "running", "rejecting"].includes(it.state)) it.state = "unreadable";
   }
 
   const backfills = views.filter((view) => view.state === "backfilling").slice(0, MOST_BACKFILLS);
@@ -66,7 +71,7 @@ export async function overview() {
   // Every worker has to answer this one, and the rest is worth showing without it.
   const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
   const costs = [...views, ...indexes.filter((index) => !relations.get(index.name)?.state)];
-  return { now: +now, commits, nodes, views, costs, relations, sources, connectors, backfills, scans };
+  return { now: +now, commits, nodes, views, costs, relations, sources, connectors, backfills, scans, trailed };
 }
 
 /** A relation's definition, owner, comment and plan. Where one can't be had, the reason stands in its place. */

@@ -50,18 +50,20 @@ function draw() {
   const { commits, nodes, views, relations, sources, connectors } = state;
   [main.hidden, main.className] = [false, ""];
   const [{ age, heldBack }, stalest] = [drawCharts(state), stalestView(views)];
+  const broken = [...relations.values()].filter(({ state }) => state === "unreadable" || state === "failed");
   const troubles = [
     ...(age > PROMISED_S ? [`No commit for ${duration(age)}`] : []),
     ...(+stalest?.staleness_seconds + heldBack > PROMISED_S ? [`${stalest.name} trails by ${duration(+stalest.staleness_seconds)}`] : []),
     ...(age + heldBack > PROMISED_S ? [`Writers have been held back for ${duration(heldBack)}`] : []),
     ...nodes.filter((node) => node.error).map((node) => `${node.name}: ${node.error}`),
     ...connectors.filter((it) => it.error).map((it) => `${it.name}: ${it.error}`),
+    ...broken.map((it) => `${it.name} can't be read${it.error ? `: ${it.error}` : ""}`),
     ...connectors
       .filter((it) => it.kind.startsWith("from") && it.state === "running" && +it.lag_seconds > PROMISED_S)
       .map((it) => `${it.name} is ${duration(+it.lag_seconds)} behind its source`),
     ...sources.filter((it) => +it.rejected).map((it) => `${it.table_name}: ${it.rejected} rejected, such as: ${it.rejected_example}`),
   ];
-  announce(troubles.length ? "warn" : "good", troubles[0] ?? "Healthy");
+  announce(broken.length ? "bad" : troubles.length ? "warn" : "good", troubles[0] ?? "Healthy");
   const tables = [...relations.values()].filter(({ kind }) => kind === "table").length;
   const epoch = commits.length ? ` · epoch ${(+commits.at(-1).epoch).toLocaleString("en")}` : "";
   $("summary").textContent = `${several(tables, "table")} · ${several(views.length, "view")}${epoch}`;

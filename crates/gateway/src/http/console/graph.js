@@ -72,7 +72,8 @@ function draw(members, [x, y], chosen, choose) {
   const names = members.map((member) => member.name);
   const isTable = kind === "table";
   const label = members.length > 1 ? several(members.length, isTable ? "table" : "view") : name;
-  const look = members.length > 1 ? "group muted" : `${TONES[state] ?? "muted"} ${kind === "index" ? "index" : ""} ${name === chosen ? "chosen" : ""}`;
+  const hasBroken = members.some((member) => TONES[member.state] === "bad");
+  const look = members.length > 1 ? `group ${hasBroken ? "bad" : "muted"}` : `${TONES[state] ?? "muted"} ${kind === "index" ? "index" : ""} ${name === chosen ? "chosen" : ""}`;
   const onclick = () => choose(names);
   const onkeydown = ({ key }) => void (key === "Enter" && onclick());
   return svg("g", { class: look, transform: `translate(${x} ${y})`, tabindex: 0, role: "button", onclick, onkeydown },

@@ -33,7 +33,7 @@ export function drawPage(state, name, choose) {
     fact("Stored", cost.stored_bytes, (size) => bytes(+size)),
     fact("Reads", relation.upstream.length ? relation.upstream : null, (names) => names.map(link)),
     fact("Comment", shown.comment),
-    fact("Error", cost.error));
+    fact("Error", cost.error ?? relation.error));
   show($("definition"), shown.definition ?? "…");
   show($("plan"), shown.plan ?? "");
   $("plan").hidden = !shown.plan;

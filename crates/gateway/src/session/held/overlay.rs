@@ -1,6 +1,6 @@
 //! A commit with a transaction's changes laid over it: what that transaction's queries read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -12,7 +12,7 @@ use seamline_core::clock::Uptime;
 use seamline_core::cluster::{Lookup, Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::expr::Expr;
 use seamline_core::subscription::ChangeFeedEvent;
-use seamline_core::{Catalog, Epoch, Generation, Lineage, RelationId, Result, Trailing};
+use seamline_core::{Catalog, Epoch, Error, Generation, Lineage, RelationId, Result, Trailing};
 
 use super::read_set::ReadSet;
 use super::table::Table;
@@ -111,6 +111,10 @@ impl Snapshot for Overlay {
 
     async fn last_whole(&self, view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
         self.commit.last_whole(view).await
+    }
+
+    async fn unreadable(&self, relations: BTreeSet<RelationId>) -> BTreeMap<RelationId, Error> {
+        self.commit.unreadable(relations).await
     }
 
     async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {

@@ -300,7 +300,9 @@ impl Binder<'_> {
                 let table = self.scan(Source::System(view), view.columns().iter().copied());
                 let table = match view {
                     SystemView::Sessions => self.without_others_queries(table),
-                    SystemView::Views | SystemView::Sinks => self.without_others_values(table, "name", &["error"]),
+                    SystemView::Views | SystemView::Sinks | SystemView::Unreadable => {
+                        self.without_others_values(table, "name", &["error"])
+                    }
                     SystemView::Sources => {
                         self.without_others_values(table, "table_name", &["error", "rejected_example"])
                     }

@@ -97,7 +97,7 @@ impl Binder<'_> {
         let query = self.read_of(sql)?;
         self.is_as_written = true;
         let differences = Query { fields, ..self.read_of(&Sql { text, references, ..sql.clone() })? };
-        Ok(Verification { view: id, query, differences })
+        Ok(Verification { view: id, query, differences, ids: self.ids.clone() })
     }
 
     fn read_of(&mut self, view: &Sql) -> Result<Query> {
