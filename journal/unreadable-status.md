@@ -32,7 +32,7 @@ Above a scan, that is a filter that all workers run. Its cost is a scan in the w
 
 The session used to strip values from errors that began with `table "`. Views' errors [passed as they were](bugs/view-error-quoted-upstream.md), and so did
 everything that reached a sink's status or a log. Now an error's message has no value, and the full text is a separate field that is never serialized or
-printed. The session swaps it in after checking rights. The right needed is `SELECT` on the stored relations that the view scans: a plain view in between may hide the very row.
+printed. A session swaps it in after checking rights, in a failed read and in system views. The right needed is `SELECT` on the stored relations that the view scans: a plain view in between may hide the very row.
 
 ## The history of staleness
 

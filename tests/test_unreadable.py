@@ -149,11 +149,10 @@ def test_a_views_error_quotes_a_row_only_to_those_who_may_read_its_table(mock, l
     bob.execute("VERIFY MATERIALIZED VIEW total")
     assert "both fail" in told[-1]
     until(lambda: cluster.value("SELECT state FROM seamline.sinks") == "down", "the sink is down")
-    for view in "views", "unreadable", "sinks":
-        told += [
-            bob.execute(f"SELECT * FROM seamline.{view}").fetchall(),
-            cluster.sql(f"SELECT * FROM seamline.{view}"),
-        ]
+    told.append(cluster.sql("SELECT * FROM seamline.sinks"))
+    for query in "SELECT * FROM seamline.views", "SELECT * FROM seamline.unreadable":
+        assert "confidential" in str(ana.execute(query).fetchall()) and "confidential" in str(cluster.sql(query))
+        told.append(bob.execute(query).fetchall())
     assert 'invalid input syntax in materialized view "total"' in str(
         bob.execute("SELECT error FROM seamline.views").fetchall()
     )

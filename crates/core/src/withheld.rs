@@ -22,7 +22,7 @@ const CONDITIONS: [(&str, &str); 14] = [
     ("22015", "interval out of range"),
     ("2201B", "invalid regular expression"),
     ("2201E", "invalid argument for a logarithm"),
-    ("2201F", "invalid argument for a power"),
+    ("2201F", "invalid argument for a power or square root"),
     ("22P02", "invalid input syntax"),
     ("54000", "value too large"),
 ];

@@ -109,7 +109,10 @@ async fn verify_counts_each_row_that_differs() {
 #[tokio::test]
 async fn verify_reports_an_error_that_only_the_view_or_only_its_query_has() {
     let (_, client) = planted("(1), (0)", "SELECT 1 / k AS k FROM t", "(1)").await;
-    assert_eq!(client.rows("VERIFY MATERIALIZED VIEW v").await, ["0|1|22012: division by zero|NULL"]);
+    assert_eq!(
+        client.rows("VERIFY MATERIALIZED VIEW v").await,
+        ["0|1|22012: division by zero in materialized view \"v\"|NULL"]
+    );
 
     let (fake, client) = planted("(1)", "SELECT 1 / k AS k FROM t", "(1)").await;
     let view = fake.id_of("v").unwrap();

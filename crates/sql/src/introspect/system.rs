@@ -24,6 +24,10 @@ use crate::value::{Type, time};
 /// The last of `seamline.views`, for which all workers are asked.
 const COST_COLUMNS: usize = 3;
 
+/// What a scan of `seamline.views` or `seamline.unreadable` has after its columns: the [withheld](seamline_core::withheld) text of
+/// `error`, and the id of the relation that fails. The binder shows that text to those who may see it, and neither column to anybody.
+const WITHHELD_COLUMNS: [(&str, Type); 2] = [("withheld_error", Type::Text), ("failing_relation", Type::Text)];
+
 type Row = Vec<Option<String>>;
 
 #[derive(Clone, Copy, Debug)]
@@ -178,13 +182,20 @@ impl SystemView {
         }
     }
 
-    /// All its columns, though those that aren't `wanted` may be left empty.
+    /// Its columns, and any [`WITHHELD_COLUMNS`].
+    pub fn scanned_columns(self) -> Vec<(&'static str, Type)> {
+        let withheld = if matches!(self, Self::Views | Self::Unreadable) { &WITHHELD_COLUMNS[..] } else { &[] };
+        [self.columns(), withheld].concat()
+    }
+
+    /// All its [scanned columns](Self::scanned_columns), though those that aren't `wanted` may be left empty.
     pub async fn read(self, cluster: &dyn Cluster, snapshot: &dyn Snapshot, wanted: &[usize]) -> Result<Vec<ArrayRef>> {
         let rows: Vec<Row> = match self {
             Self::Views => {
-                let wants_costs = wanted.iter().any(|&column| column >= self.columns().len() - COST_COLUMNS);
+                let width = self.columns().len();
+                let wants_costs = wanted.iter().any(|column| (width - COST_COLUMNS..width).contains(column));
                 let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
-                let wants_errors = wanted.iter().any(|&column| self.columns()[column].0 == "error");
+                let wants_errors = wanted.iter().any(|&column| column >= width || self.columns()[column].0 == "error");
                 let errors = if wants_errors { unreadable(snapshot).await } else { BTreeMap::new() };
                 return Ok(views(&cluster.status().await?.views, &errors, &costs));
             }
@@ -202,7 +213,7 @@ impl SystemView {
             Self::Storage => storage(snapshot).await?,
             Self::Sessions => cluster.sessions().await?.into_iter().map(session).collect(),
         };
-        parse_rows(self.columns(), &rows)
+        parse_rows(&self.scanned_columns(), &rows)
     }
 }
 
@@ -238,7 +249,16 @@ fn views(views: &[ViewStatus], read_errors: &BTreeMap<RelationId, Error>, costs:
         Arc::new(BooleanArray::from_iter(views.iter().map(|view| Some(view.is_trailing)))),
         Arc::new(Float64Array::from_iter(views.iter().map(|view| Some(view.staleness?.as_secs_f64())))),
     ];
-    columns.into_iter().chain(costs_of(views.iter().map(|view| view.id), costs)).collect()
+    let has_failed = |view: &ViewStatus| matches!(view.state, ViewState::Failed(_));
+    let read_error = |view: &ViewStatus| read_errors.get(&view.id).filter(|_| !has_failed(view));
+    let withheld = Vec::from_iter(views.iter().map(|view| read_error(view).map(withheld).unwrap_or_default()));
+    let withheld = [0, 1].map(|column| texts(withheld.iter().map(|row| row[column].as_deref())));
+    columns.into_iter().chain(costs_of(views.iter().map(|view| view.id), costs)).chain(withheld).collect()
+}
+
+/// The values of the [`WITHHELD_COLUMNS`].
+fn withheld(error: &Error) -> [Option<String>; 2] {
+    error.withheld.as_ref().map(|it| [text(error.clone().revealed().message), text(it.relation.0)]).unwrap_or_default()
 }
 
 fn costs_of(relations: impl Iterator<Item = RelationId>, costs: &Costs) -> [ArrayRef; COST_COLUMNS] {
@@ -253,7 +273,8 @@ fn costs_of(relations: impl Iterator<Item = RelationId>, costs: &Costs) -> [Arra
 async fn unreadable_relations(snapshot: &dyn Snapshot) -> Vec<Row> {
     let row = |(id, error): (RelationId, Error)| {
         let relation = snapshot.catalog().get(id)?;
-        Some(vec![text(&relation.name), text(relation.noun()), text(error.state.as_str()), text(error.message)])
+        let shown = [text(&relation.name), text(relation.noun()), text(error.state.as_str()), text(&error.message)];
+        Some(shown.into_iter().chain(withheld(&error)).collect())
     };
     unreadable(snapshot).await.into_iter().filter_map(row).collect()
 }

@@ -297,12 +297,14 @@ impl Binder<'_> {
                 self.system_relation(table, written, has_alias)
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
-                let table = self.scan(Source::System(view), view.columns().iter().copied());
+                let table = self.scan(Source::System(view), view.scanned_columns().into_iter());
                 let table = match view {
                     SystemView::Sessions => self.without_others_queries(table),
-                    SystemView::Views | SystemView::Sinks | SystemView::Unreadable => {
+                    SystemView::Views | SystemView::Unreadable => {
+                        let table = self.with_revealed_errors(table)?;
                         self.without_others_values(table, "name", &["error"])
                     }
+                    SystemView::Sinks => self.without_others_values(table, "name", &["error"]),
                     SystemView::Sources => {
                         self.without_others_values(table, "table_name", &["error", "rejected_example"])
                     }
@@ -335,6 +337,26 @@ impl Binder<'_> {
         let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.actor.login.name()));
         let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
             "query" if !is_admin => (name, is_own.clone().choose(var.into(), text("<insufficient privilege>")).into()),
+            _ => (name, Scalar::from(var).into()),
+        });
+        self.table(table.rel, shown.collect())
+    }
+
+    /// A system view whose `error` has its withheld text, where this user may read the rows that this quotes. The last two
+    /// columns, which have that text and the id of the relation that fails, are left out.
+    fn with_revealed_errors(&mut self, mut table: Table) -> Result<Table> {
+        let [failing, withheld] = [(); 2].map(|()| Scalar::from(table.columns.pop().expect("it is scanned").var));
+        let rights = self.context.actor.rights(self.context.catalog)?;
+        let revealed = if rights.role >= Some(Role::Reader) {
+            withheld
+        } else {
+            let ids = self.context.catalog.iter().map(|(id, _)| id);
+            let ids = Vec::from_iter(ids.filter(|&id| rights.may_see_rows_behind(id)));
+            let entries = |_: &_, _: &_| ids.iter().map(|id| (id.0.to_string(), "true".into())).collect();
+            self.lookup(vec![failing], entries)?.cast(Type::Boolean).choose(withheld, Scalar::null(Type::Text))
+        };
+        let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
+            "error" => (name, revealed.clone().or_else(var.into()).into()),
             _ => (name, Scalar::from(var).into()),
         });
         self.table(table.rel, shown.collect())
