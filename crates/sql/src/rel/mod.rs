@@ -9,6 +9,7 @@ mod canonical;
 mod clock;
 mod clock_errors;
 mod decorrelate;
+mod failing_rows;
 mod group_early;
 mod guard;
 mod idioms;
@@ -40,6 +41,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
+pub use self::failing_rows::FailingRow;
 pub use self::guard::Reach;
 pub use self::infer::rejects_nulls;
 pub use self::joins::{Broadcasts, JoinPlanner};
