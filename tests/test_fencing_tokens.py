@@ -8,6 +8,7 @@ import pytest
 from pyarrow import flight
 
 from harness import Stream, patiently, until
+from harness.releases import release_of_format_30
 
 SCHEMA = pa.schema([("n", pa.int64())])
 
@@ -112,3 +113,60 @@ def test_a_token_that_a_table_brings_along_fences_older_ones_of_its_new_name(lau
     cluster.sql(SWAP)
     with pytest.raises(pa.ArrowException, match="has taken over"):
         send(Stream(cluster, "log", SCHEMA, token=older), 1, 666)
+
+
+def restart(cluster):
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+
+
+MEANWHILE = {
+    "nothing": lambda _: None,
+    "restart": restart,
+    "upgrade": restart,
+    "truncation": lambda cluster: (cluster.sql("TRUNCATE log"), restart(cluster)),
+    "replacement": lambda cluster: cluster.sql("DROP TABLE log; CREATE TABLE log (n bigint)"),
+}
+
+
+@pytest.mark.parametrize("event", MEANWHILE)
+def test_a_producer_that_has_had_a_token_writes_nothing_without_one(launch, event):
+    with release_of_format_30() if event == "upgrade" else contextlib.nullcontext():
+        cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint)")
+    token = until(lambda: new_token(cluster), "it has a token")
+    MEANWHILE[event](cluster)
+    for offset in 1, 2:
+        for worker in range(2):
+            with pytest.raises(pa.ArrowException, match=r"(?is)aborted.*put the token from next_offset"):
+                send(Stream(cluster, "log", SCHEMA, worker=worker), offset, 666)
+        if offset == 1:
+            successor = Stream(cluster, "log", SCHEMA, token=token)
+        send(successor, offset, offset)
+    send(Stream(cluster, "log", SCHEMA, producer="never asked"), 1, 3)
+    assert cluster.sql("SELECT n FROM log ORDER BY n") == [(1,), (2,), (3,)]
+
+
+def test_a_token_ends_an_open_stream_without_one(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint)")
+    send(older := Stream(cluster, "log", SCHEMA), 1, 1)
+    until(lambda: new_token(cluster), "its successor has a token")
+    with pytest.raises(pa.ArrowException, match="has taken over"):
+        send(older, 2, 666)
+    assert cluster.sql("FLUSH", "SELECT n FROM log") == [(1,)]
+
+
+def test_a_stream_without_a_token_outlasts_two_swaps_unless_its_producer_got_one_between_them(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE log (n bigint); CREATE TABLE other (n bigint)")
+    send(older := Stream(cluster, "log", SCHEMA), 1, 1)
+    cluster.sql(SWAP, SWAP)
+    send(older, 2, 2)
+    cluster.sql(SWAP)
+    until(lambda: new_token(cluster), "its successor has a token")
+    cluster.sql(SWAP)
+    with pytest.raises(pa.ArrowException, match="put the token from next_offset"):
+        send(older, 3, 666)
+    assert cluster.sql("FLUSH", "SELECT n FROM log ORDER BY n") == [(1,), (2,)]

@@ -20,9 +20,9 @@ def cluster(launch):
     return cluster
 
 
-def produce(cluster, batches, first=1):
+def produce(cluster, batches, first=1, token=None):
     """One run of a producer, which waits for each batch to be acknowledged."""
-    with contextlib.closing(Stream(cluster, "t", IDS)) as stream:
+    with contextlib.closing(Stream(cluster, "t", IDS, token=token)) as stream:
         for offset, batch in enumerate(batches, first):
             stream.send(offset, [(n,) for n in batch])
             stream.await_offset(offset)
@@ -45,9 +45,11 @@ def count_to(cluster, last, worker=0):
 
 
 def next_offset(cluster, **question):
+    """The offset, and the fencing token."""
     client = flight.connect(cluster.workers[1].flight)
     [answer] = client.do_action(("next_offset", json.dumps({"table": "t", "producer": "p"} | question).encode()))
-    return json.loads(answer.body.to_pybytes())["offset"]
+    start = json.loads(answer.body.to_pybytes())
+    return start["offset"], start["token"]
 
 
 def ids(cluster):
@@ -73,7 +75,7 @@ def test_a_producer_that_starts_over_with_new_rows_loses_none_that_is_acknowledg
     with refusal("other rows.*its next is 2"):
         produce(cluster, [[2]])
     assert ids(cluster) == [1]
-    produce(cluster, [[2]], first=next_offset(cluster))
+    produce(cluster, [[2]], *next_offset(cluster))
     assert ids(cluster) == [1, 2]
 
 
@@ -132,11 +134,12 @@ def test_a_repeat_counts_once_in_another_layout_and_after_the_table_has_changed(
 
 
 def test_asking_for_the_next_offset_fences_the_producers_stream(cluster):
-    assert next_offset(cluster) == 1
-    stream = Stream(cluster, "t", IDS)
+    offset, token = next_offset(cluster)
+    assert offset == 1
+    stream = Stream(cluster, "t", IDS, token=token)
     stream.send(1, [(1,)])
     stream.await_offset(1)
-    assert (next_offset(cluster, producer="another"), next_offset(cluster)) == (1, 2)
+    assert (next_offset(cluster, producer="another")[0], next_offset(cluster)[0]) == (1, 2)
     with pytest.raises(pa.ArrowException, match=r"(?i)aborted"):
         stream.send(2, [(2,)])
         stream.await_offset(2)

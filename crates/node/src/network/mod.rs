@@ -83,7 +83,7 @@ pub(crate) enum Purpose {
 /// The fencing token with which a producer's stream is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Token {
-    /// It has none, and only its arrival orders it.
+    /// It has none, and only its arrival orders it. It is refused if its producer has ever had one.
     None,
     /// It has this one.
     Held(u64),

@@ -10,7 +10,7 @@
 //! while an earlier one ran is refused: it may have been overtaken there.
 //!
 //! A delay on the way to the cluster can't be seen there. So a producer can hold a fencing [`Token`], which is committed before it
-//! is given out. A stream with another than its table's latest is refused, and fences nothing. Producers know tables by
+//! is given out. From then on a stream without its table's latest token is refused, and fences nothing. Producers know tables by
 //! their names, so the latest token is also kept for each name, and a table that takes a name adopts that token if it is newer.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -70,14 +70,14 @@ impl Producers {
         positions.values_mut().filter_map(|it| it.has_sent.as_mut()).map(std::mem::take).filter(|it| *it).count()
     }
 
-    /// Has the streams of the tables that these `definitions` rename opened again, even if a table gets its name back. Another may
+    /// Has the streams of the tables that these `definitions` rename checked again, even if a table gets its name back. Another may
     /// have given out a token under that name meanwhile.
     pub(super) fn note_renames(&self, definitions: &[Definition]) {
         let mut positions = self.positions.lock();
         for definition in definitions {
             if let Definition::Rename(table, _) = *definition {
                 let own = positions.range_mut((table, String::new())..).take_while(|(key, _)| key.0 == table);
-                own.for_each(|(_, position)| position.renames += u64::from(position.token > 0));
+                own.for_each(|(_, position)| position.renames += 1);
             }
         }
     }
@@ -109,7 +109,7 @@ struct Position {
     offset: Offset,
     /// The latest fencing token.
     token: u64,
-    /// How often its table has been renamed while it had one.
+    /// How often its table has been renamed.
     renames: u64,
     /// Whether a batch has been admitted since producers were last counted. None until the first.
     has_sent: Option<bool>,
@@ -147,7 +147,11 @@ impl Shared {
         // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
         let (stream, opened) =
             opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })?;
-        if is_outdated(token, opened.token) { Err(taken_over(&key.1)) } else { Ok((stream, opened)) }
+        match token {
+            _ if !is_outdated(token, opened.token) => Ok((stream, opened)),
+            Token::None => Err(lacks_token(&key.1)),
+            _ => Err(taken_over(&key.1)),
+        }
     }
 
     async fn try_open_stream(&self, key: Key, arrived: Instant, token: Token) -> Result<(Box<dyn Producer>, Opened)> {
@@ -246,7 +250,7 @@ impl Shared {
         }
         let opened = Opened { admitted: page.last, token: latest };
         Ok((
-            AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, renames, page, refused: None },
+            AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, token, renames, page, refused: None },
             opened,
         ))
     }
@@ -291,8 +295,12 @@ impl Shared {
 }
 
 fn is_outdated(token: Token, latest: u64) -> bool {
-    let Token::Held(held) = token else { return false };
-    if is_own(latest) { held != latest } else { held < latest & !ADOPTED }
+    match token {
+        Token::None => latest != 0,
+        Token::Wanted => false,
+        Token::Held(held) if is_own(latest) => held != latest,
+        Token::Held(held) => held < latest & !ADOPTED,
+    }
 }
 
 /// Whether a table's `latest` token is one that it has given out.
@@ -311,6 +319,13 @@ fn token_after(latest: u64, token: Token, epoch: Epoch) -> u64 {
 
 fn taken_over(producer: &str) -> Error {
     SqlState::FENCED.error(format!("a newer stream of producer \"{producer}\" has taken over"))
+}
+
+fn lacks_token(producer: &str) -> Error {
+    SqlState::FENCED.error(format!(
+        "producer \"{producer}\" has had a fencing token, so a stream without one may be outdated: put the token from next_offset \
+         at the end of the path [table, producer, token]"
+    ))
 }
 
 /// Commits a producer's latest fencing token, for its table and for that one's name.
@@ -339,7 +354,8 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
-    /// [`Position::renames`], as of the opening.
+    token: Token,
+    /// [`Position::renames`], as of the opening or of the last [check](Self::check_new_name).
     renames: u64,
     /// The page of [digests] that was last read. At first it is the last one, as of the opening.
     page: Offset,
@@ -367,6 +383,9 @@ impl AtHome {
         let StreamBatch { mut put, digest } = batch;
         let mut binding = std::mem::take(&mut put.binding);
         let catalog = self.check(&binding)?.clone().expect("an open stream has set it");
+        if self.token == Token::None {
+            self.check_new_name().await?;
+        }
         // Its client may have been granted `UPDATE` since it opened the stream.
         let client = binding.client().filter(|_| binding.only_adds());
         let to_insert = client.map(|it| Binding::to_insert(it, &catalog, put.table)).transpose()?.unwrap_or_default();
@@ -401,6 +420,22 @@ impl AtHome {
         Err(SqlState::INVALID_ARGUMENT.error(reason))
     }
 
+    /// Lets a stream without a token go on after its table was renamed, unless its producer has had a token under the new name.
+    async fn check_new_name(&mut self) -> Result<()> {
+        let renames = self.assignment.producers.positions.lock()[&self.key].renames;
+        if renames == self.renames {
+            return Ok(());
+        }
+        let catalog = self.assignment.catalog.lock().clone().expect("an open stream has set it");
+        let by_name = digests::key_by_name(catalog.get(self.key.0).map_or("", |table| &table.name), &self.key.1);
+        let snapshot = confirm_home(&self.snapshots, &self.assignment).await?;
+        if digests::committed_token(&*snapshot, by_name.0, &by_name.1).await? != 0 {
+            return Err(lacks_token(&self.key.1));
+        }
+        self.renames = renames;
+        Ok(())
+    }
+
     /// Has a batch bound again unless its `binding` holds. The catalog stays as it is until the guard is dropped.
     fn check(&self, binding: &Binding) -> Result<MutexGuard<'_, Option<Arc<Catalog>>>> {
         let catalog = self.assignment.catalog.lock();
@@ -433,7 +468,7 @@ impl AtHome {
         let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
         if position.newest_stream != self.stream {
             return Err(taken_over(name));
-        } else if position.renames != self.renames {
+        } else if position.token > 0 && position.renames != self.renames {
             return Err(unavailable("the table has had another name since this stream was opened: connect again"));
         }
         Ok(&mut position.offset)

@@ -59,6 +59,17 @@ async fn other_rows_under_an_uncommitted_offset_are_refused_with_the_batches_beh
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_without_a_token_is_refused_once_its_producer_has_had_one() {
+    let (_rig, a, b) = Rig::start().await;
+    for name in PRODUCERS {
+        let (offset, token) = a.next_offset(TABLE, name, Duration::ZERO).await.unwrap();
+        let mut successor = a.produce_with_token(TABLE, name, Duration::ZERO, token).await.unwrap();
+        assert_eq!(b.produce(TABLE, name, Duration::ZERO).await.err().unwrap().state, SqlState::FENCED);
+        successor.send(offset, batch(1)).await.unwrap().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_was_held_up_on_its_way_to_the_home_fences_only_those_that_arrived_before_it() {
     let (_rig, a, b) = Rig::start().await;
     for name in PRODUCERS {
