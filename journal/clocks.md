@@ -23,5 +23,19 @@ believes a jump ahead only after an hour. The confirmed time is worked out afres
 | Ask the bucket or etcd | A folder has no clock of its own, and etcd tells none. |
 | Notice jumps in each history, as before | It needed a threshold, and smaller jumps got through. |
 
-**What is left.** If all nodes *start* with clocks that are ahead, nothing tells that from a long outage, and rows expire by those clocks. After a
-machine has been suspended, or its clock has rightly been set ahead, rows may expire up to an hour late.
+## Across restarts
+
+A process has to believe the clock that it starts with, so [a restart under a clock that was ahead deleted all rows](bugs/start-believed-the-clock.md). Each commit now
+carries a *retention clock*, and rows expire by the earlier of that and the confirmed time. It runs by measured time: the leader's monotonic clock, and between two
+leaders on one boot of one machine, that machine's uptime. Any lead of the wall clock over it counts once it has lasted an hour, under any number of leaders.
+
+| option | why it lost |
+| --- | --- |
+| Seed each process's clock from the last commit | The probation would start again with each process. A cluster that restarts every half hour would never count an outage. |
+| Put the confirmed time itself on probation | It is also the least that `now()` gives in a write. After a week's outage, a worker with a slow clock would date its rows a week early. |
+| Feed the retention clock with the confirmed time | A jump would serve two probations in a row. With the barrier's time, both run at once. |
+| Trust short gaps between leaders | A threshold, under which each restart could take that much from a short retention. |
+| Measure no gap between leaders | Each failover or restart on one machine would delay a retention of seconds by its own length, and such delays add up for an hour. |
+
+**What is left.** A new cluster has nothing to check its first clock against, and clocks that are ahead for over an hour are believed. After a suspension, a reboot, or a
+clock that was rightly set ahead, rows expire up to an hour late; up to two, if a probation was under way.

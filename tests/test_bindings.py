@@ -14,7 +14,7 @@ from harness import PATIENCE_S, Stream, Upstream, in_background, outcome, patien
 from harness.following import await_error, catch_up
 
 SWAP = "BEGIN; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; COMMIT"
-RETAIN = "ALTER TABLE {} SET (retention = '{}', retention_column = 'at')"
+RETAIN = "ALTER TABLE {} SET (retention = '{}', retention_column = 'at', retention_timezone = 'UTC')"
 
 
 @pytest.fixture

@@ -157,7 +157,8 @@ def test_an_update_finds_its_rows_in_a_large_table_just_after_a_column_is_added(
 
 @pytest.mark.parametrize("key, kind", [(", PRIMARY KEY (id, g)", "timestamptz"), ("", "date")])
 def test_a_retention_deletes_old_rows_as_views_see_it(cluster, key, kind):
-    create = f"CREATE TABLE t (id int, g int, at {kind}{key}) WITH (retention = '{{}}', retention_column = '{{}}')".format
+    zone = ", retention_timezone = 'UTC'" * (kind == "date")
+    create = f"CREATE TABLE t (id int, g int, at {kind}{key}) WITH (retention = '{{}}', retention_column = '{{}}'{zone})".format
     for options, sqlstate in [(("soon", "at"), "22007"), (("-1 day", "at"), "22023"), (("1 day", "g"), "22023")]:
         with refused(sqlstate):
             cluster.sql(create(*options))

@@ -99,16 +99,6 @@ def test_sql_takes_only_tls_and_the_right_password(locked, tmp_path):
     assert not locked.logged("writes") and not locked.logged(os.environ["PGPASSWORD"])
 
 
-def test_a_writer_may_add_its_zone_to_a_retention(locked, monkeypatch):
-    locked.sql("CREATE TABLE u (at timestamp) WITH (retention = '1 hour', retention_column = 'at')")
-    monkeypatch.setenv("PGDATESTYLE", "ISO")
-    for user, password, zone, state in [("rita", "reads: ü", "Asia/Tokyo", "42501"), ("will", "writes", "America/Lima", None)]:
-        monkeypatch.setenv("PGTZ", zone)
-        with connect(locked, user, password) as session, refused(state) if state else contextlib.nullcontext():
-            session.execute("INSERT INTO u VALUES (now())")
-    assert "retention_timezone = 'America/Lima')" in locked.value("SHOW CREATE TABLE u")
-
-
 def test_a_statement_cant_be_slipped_in_before_tls_or_in_place_of_a_password(locked, keys):
     ask_for_tls, drop = struct.pack("!ii", 8, 80877103), b"Q" + struct.pack("!i", 17) + b"DROP TABLE t\0"
     startup = struct.pack("!ii", 23, 3 << 16) + b"user\0seamline\0\0"

@@ -136,15 +136,6 @@ def test_a_worker_with_a_wrong_clock_neither_stops_a_retention_nor_loses_rows_to
     assert patiently(cluster.value, "SELECT count(*) FROM events") == 1001
 
 
-def test_rows_that_have_expired_during_a_long_outage_are_deleted(launch):
-    cluster = launch(workers=2)
-    create_events(cluster)
-    cluster.kill()
-    cluster.environment |= faked(FAKETIME="+100d")
-    cluster.start()
-    until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 0, "they have expired")
-
-
 def test_a_subscribers_changes_outlive_jumps_of_the_clock_either_way(launch, tmp_path):
     (setting := tmp_path / "clock").write_text("+0d")
     cluster = launch(workers=2, environment=faked(FAKETIME_TIMESTAMP_FILE=str(setting), FAKETIME_CACHE_DURATION="1"))

@@ -12,3 +12,4 @@
 - **Cost.** Rows with times of the more easterly zones stay longer by the difference. The first write from each zone to each table with such a column waits for one more commit. The catalog's format and the protocol change.
 - **Tests.** `test_zones.py`: `test_a_retention_keeps_what_is_recent_in_its_authors_zone_or_in_utc`, `test_a_retention_keeps_what_is_recent_in_its_writers_zone`, `test_every_kind_of_write_gives_a_retention_its_zone`,
   `test_a_retention_keeps_its_writers_zones_until_it_is_lifted`, `test_a_retention_keeps_what_was_written_in_another_zone_before_it`. `test_security.py`: `test_a_writer_may_add_its_zone_to_a_retention`. In `crates/sql/tests`: `a_retention_allows_for_clocks_that_go_back`.
+- **Replaced.** A retention now [names its zones](retention-guessed-the-zone.md), and `test_retention_zones.py` has taken the place of these Python tests.

@@ -21,16 +21,16 @@ int open64(const char *path, int flags, int mode) {
     struct timespec up;
     clock_gettime(CLOCK_BOOTTIME, &up);
     int file = syscall(SYS_memfd_create, "uptime", 0);
-    dprintf(file, "%ld.%02ld 0", up.tv_sec + SECONDS, up.tv_nsec / 10000000);
+    dprintf(file, "%ld.%02ld 0", up.tv_sec + UPTIME_SECONDS, up.tv_nsec / 10000000);
     lseek(file, 0, SEEK_SET);
     return file;
 }
 """
 
 
-def wrong_clock(tmp_path, seconds, with_uptime=False):
-    """The variables that shift a process's wall clock by so many seconds. `with_uptime`, they seem to have passed."""
-    library = tmp_path / f"clock{seconds}{'up' * with_uptime}.so"
-    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={seconds}", "-o", library, "-xc", "-"]
-    subprocess.run(argv, input=SHIFTED_CLOCK + SHIFTED_UPTIME * with_uptime, text=True, check=True)
+def wrong_clock(tmp_path, seconds, uptime_s=0):
+    """The variables that shift a process's wall clock by so many seconds, and its machine's uptime by `uptime_s`."""
+    library = tmp_path / f"clock{seconds}up{uptime_s}.so"
+    argv = ["cc", "-shared", "-fPIC", f"-DSECONDS={seconds}", f"-DUPTIME_SECONDS={uptime_s}", "-o", library, "-xc", "-"]
+    subprocess.run(argv, input=SHIFTED_CLOCK + SHIFTED_UPTIME * bool(uptime_s), text=True, check=True)
     return {"LD_PRELOAD": str(library)}

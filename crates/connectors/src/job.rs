@@ -166,13 +166,6 @@ pub fn panicked() -> Error {
 
 /// A table's last offsets, by producer.
 pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, Offset>> {
-    let mut offsets = all_offsets(snapshot, table).await?;
-    offsets.remove(Expiry::PRODUCER);
-    Ok(offsets)
-}
-
-/// The same, with what its retention keeps among them.
-pub async fn all_offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, Offset>> {
     let pin = Pin { column: 0, values: batch_of(vec![Arc::new(Int64Array::from(vec![i64::from(table.0)]))], 1) };
     let selection = Selection { pins: vec![pin], ..Selection::default() };
     let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2, 3] }).await?;
@@ -186,5 +179,6 @@ pub async fn all_offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<B
             offsets.insert(batch.column(1).as_string::<i32>().value(row).to_owned(), offset);
         }
     }
+    offsets.remove(Expiry::RETIRED_PRODUCER);
     Ok(offsets)
 }

@@ -70,7 +70,7 @@ async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Clus
                 let job = Job::new(source_writer.clone(), vault.clone());
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table, refreshes) => tokio::spawn(kafka::run(job, table, refreshes)),
-                    Work::Expiry(table) => tokio::spawn(expiry::run(job, cluster.clone(), table)),
+                    Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::KafkaSink(sink) => tokio::spawn(kafka::sink::run(job, cluster.clone(), sink)),
                     Work::PostgresSink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),

@@ -208,6 +208,8 @@ mod tests {
             barrier_at: SystemTime::UNIX_EPOCH,
             uptime: Default::default(),
             confirmed_time: SystemTime::UNIX_EPOCH,
+            retention_clock: None,
+            machine_uptime: None,
             scanned: BTreeMap::new(),
             trailing: Default::default(),
             once_readable: Default::default(),

@@ -17,7 +17,7 @@ mod scenarios;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use seamline_core::clock::Uptime;
+use seamline_core::clock::{RetentionClock, Uptime};
 use seamline_core::{
     Catalog, Commit, Epoch, Extent, Generation, LargestWorkers, Lineage, Member, ObjectName, Ownership, RelationId,
     RowsScanned, SmallestWorkers, Trailing,
@@ -152,6 +152,7 @@ pub struct Proposal {
     barrier_at: SystemTime,
     uptime: Uptime,
     confirmed_time: SystemTime,
+    retention_clock: RetentionClock,
     scanned: BTreeMap<RelationId, RowsScanned>,
     /// See [`Commit::trailing`]. It may [lack](Trailing::lacks) the record of the commit before, which has to be stored first.
     pub trailing: Trailing,
@@ -181,6 +182,8 @@ impl Proposal {
             barrier_at,
             uptime,
             confirmed_time,
+            retention_clock: Some(self.retention_clock),
+            machine_uptime: None,
             scanned,
             trailing,
             once_readable,

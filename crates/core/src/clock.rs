@@ -2,9 +2,13 @@
 //!
 //! * `now()`, and the times that people read, are by the leader's wall clock, unless most nodes agree on another time.
 //! * Durations are measured in [`Uptime`], which needs no wall clock.
-//! * Rows expire by the *confirmed time*, which several nodes' [`SteadyClock`]s have all reached: see [`confirmed_time`].
+//! * The *confirmed time* is one that several nodes' [`SteadyClock`]s have all reached: see [`confirmed_time`]. `now()` in a write is no earlier.
+//! * Rows expire by the confirmed time, as far as the [`RetentionClock`] has reached it too. A process has to believe the clock that it
+//!   starts with, so only the retention clock, which each commit stores, notices a jump across a restart.
 
+use std::fs::read_to_string;
 use std::ops::Add;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +31,31 @@ impl Add<Duration> for Uptime {
     }
 }
 
+/// How long a machine has been up. Nobody can set that clock, and it outlasts a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineUptime {
+    /// A number that Linux draws anew at each boot.
+    boot: u64,
+    ms: i64,
+}
+
+impl MachineUptime {
+    /// This machine's uptime, if its operating system tells.
+    pub fn now() -> Option<Self> {
+        static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
+            let id = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+            u64::from_str_radix(id.trim().rsplit('-').next()?, 16).ok()
+        });
+        let seconds: f64 = read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+        Some(Self { boot: (*BOOT)?, ms: (seconds * 1000.0) as i64 })
+    }
+
+    /// The time since an `earlier` reading, if both are of one boot of one machine.
+    pub fn since(self, earlier: Self) -> Option<Duration> {
+        u64::try_from(self.ms - earlier.ms).ok().filter(|_| self.boot == earlier.boot).map(Duration::from_millis)
+    }
+}
+
 /// One process's wall clock, checked against its monotonic clock: a jump ahead counts only after a probation.
 ///
 /// All nodes may share a machine, and so one wall clock. Their agreement would then prove nothing.
@@ -46,6 +75,55 @@ impl SteadyClock {
         let (_, since) = *self.latest.get_or_insert((origin, monotonic));
         self.believed.take_if(|_| monotonic >= since + PROBATION);
         wall.min(*self.believed.get_or_insert(origin) + monotonic)
+    }
+}
+
+/// The cluster's wall clock, checked against the time that its leaders have measured with their monotonic clocks.
+///
+/// The time between two leaders is measured only if they share a [`MachineUptime`]. Otherwise a week's outage looks like a clock that
+/// is a week ahead. Either counts only once the wall clock has kept that lead for [`PROBATION`], under any number of leaders.
+/// A further lead that comes meanwhile waits for the next probation, so all time that has really passed counts within two.
+///
+/// Invariant: the time is at most the wall clock's, and gains on measured time only by a lead that has lasted a whole probation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionClock {
+    time: SystemTime,
+    probation: Option<Probation>,
+}
+
+/// A lead of the wall clock over a [`RetentionClock`], which doesn't count yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Probation {
+    /// The least lead since the probation began.
+    lead: Duration,
+    /// The measured time since the probation began.
+    served: Duration,
+}
+
+impl RetentionClock {
+    /// A clock that takes this time on trust.
+    pub fn starting_at(time: SystemTime) -> Self {
+        Self { time, probation: None }
+    }
+
+    /// A time that has passed, unless the wall clock has been ahead for a whole probation.
+    pub fn time(&self) -> SystemTime {
+        self.time
+    }
+
+    /// Moves on to a reading of the `wall` clock. At least the `measured` time has passed since the last reading.
+    pub fn advance(&mut self, measured: Duration, wall: SystemTime) {
+        self.time = wall.min(self.time + measured);
+        let lead = wall.duration_since(self.time).expect("the time is at most the wall clock's");
+        let probation = match self.probation {
+            Some(earlier) => Probation { lead: earlier.lead.min(lead), served: earlier.served + measured },
+            None => Probation { lead, served: Duration::ZERO },
+        };
+        let is_over = probation.served >= PROBATION;
+        if is_over {
+            self.time += probation.lead;
+        }
+        self.probation = (!is_over && probation.lead > MAX_DRIFT).then_some(probation);
     }
 }
 
@@ -76,6 +154,36 @@ mod tests {
         assert_eq!(read(50, 90_150), at(150));
         assert_eq!(read(3649, 93_749), at(3749));
         assert_eq!(read(3650, 93_750), at(93_750));
+    }
+
+    /// What a retention clock that starts at 100 says after each of these pairs of measured time and wall clock, in seconds.
+    fn retention_times<const N: usize>(readings: [(u64, u64); N]) -> [u64; N] {
+        let mut clock = RetentionClock::starting_at(at(100));
+        readings.map(|(measured, wall)| {
+            clock.advance(Duration::from_secs(measured), at(wall));
+            clock.time().duration_since(at(0)).unwrap().as_secs()
+        })
+    }
+
+    #[test]
+    fn an_outage_counts_after_one_probation() {
+        assert_eq!(retention_times([(0, 90_100), (3599, 93_699), (1, 93_700)]), [100, 3699, 93_700]);
+    }
+
+    #[test]
+    fn a_lead_that_is_interrupted_starts_its_probation_again() {
+        let readings = [(0, 90_100), (3000, 93_100), (10, 3110), (10, 93_120), (3000, 96_120), (600, 96_720)];
+        assert_eq!(retention_times(readings), [100, 3100, 3110, 3120, 6120, 96_720]);
+    }
+
+    #[test]
+    fn a_jump_does_not_share_the_probation_of_an_earlier_outage() {
+        assert_eq!(retention_times([(0, 160), (3599, 93_759), (1, 93_760), (1, 3761)]), [100, 3699, 3760, 3761]);
+    }
+
+    #[test]
+    fn a_clock_that_was_set_back_is_on_probation_when_it_jumps_ahead_again() {
+        assert_eq!(retention_times([(10, 20), (10, 120)]), [20, 30]);
     }
 
     #[test]

@@ -95,8 +95,6 @@ pub enum Command {
     },
     /// Sets or lifts a table's retention. One that replaces another keeps that one's zones too.
     SetExpiry(RelationId, Option<Expiry>),
-    /// Adds to a table's [writers' zones](Relation::writer_zones). A table that is gone is skipped.
-    AddWriterZone(RelationId, String),
     /// Removes all rows of a table.
     Truncate {
         /// The table's name.
@@ -253,7 +251,7 @@ impl Command {
                 renumber(&mut index.on);
                 Arc::make_mut(plan).redirect(&[(provisional, index.on)].into());
             }
-            Self::SetExpiry(id, _) | Self::AddWriterZone(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
+            Self::SetExpiry(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
             // The others go by name, or can't share a block.
             _ => {}
         }

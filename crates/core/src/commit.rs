@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Uptime;
+use crate::clock::{MachineUptime, RetentionClock, Uptime};
 use crate::{Catalog, Epoch, Generation, Lineage, Overrun, Ownership, PeerAddress, RelationId};
 
 /// The name of an immutable object in the bucket. Its three numbers alone identify it, and are never used twice.
@@ -257,6 +257,12 @@ pub struct Commit {
     pub uptime: Uptime,
     /// The [confirmed time](crate::clock::confirmed_time) once all had run the epoch.
     pub confirmed_time: SystemTime,
+    /// The retention clock when the barrier was sent. Formats before 31 have none.
+    #[serde(default)]
+    pub retention_clock: Option<RetentionClock>,
+    /// The uptime of the leader's machine when it wrote the commit, by which a later leader there measures the outage.
+    #[serde(default)]
+    pub machine_uptime: Option<MachineUptime>,
     /// For each view that is backfilling, what the scan positions in the manifests add up to. It is only for show.
     pub scanned: BTreeMap<RelationId, RowsScanned>,
     /// The ready views that it has no whole result of.
@@ -345,6 +351,16 @@ impl Trailing {
 }
 
 impl Commit {
+    /// Its retention clock. That of an older format starts at the confirmed time.
+    pub fn retention_clock(&self) -> RetentionClock {
+        self.retention_clock.unwrap_or(RetentionClock::starting_at(self.confirmed_time))
+    }
+
+    /// The time by which rows expire.
+    pub fn retention_time(&self) -> SystemTime {
+        self.confirmed_time.min(self.retention_clock().time())
+    }
+
     /// Whether the view is readable at this commit, whose catalog is `catalog`, or was at an earlier one.
     pub fn has_had_readable(&self, catalog: &Catalog, view: RelationId) -> bool {
         self.once_readable.contains(&view) || self.trailing.leaves_readable(catalog, view)

@@ -11,6 +11,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use seamline_core::clock::MachineUptime;
 use seamline_core::{Barrier, EpochReport, Generation, Partition};
 use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
@@ -33,6 +34,8 @@ pub struct Environment {
     pub log: CommitLog,
     /// The wall clock, which may be wrong: see [`seamline_core::clock`].
     pub clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    /// Reads how long this node's machine has been up, if that is known.
+    pub machine_uptime: fn() -> Option<MachineUptime>,
     /// Moves bytes, heartbeats and barriers. If queries or dataflows ran here too, a busy node would seem dead.
     pub runtime: Handle,
     /// Names the nodes that may fail together with this one, such as those of a rack or an availability zone.

@@ -49,7 +49,8 @@ def alterer(client, number):
 
 def keeper(client, number):
     """Reads a table with a retention, and changes that retention to another that keeps the same rows."""
-    client.insist("ddl", f"ALTER TABLE aging SET (retention = '{1 + number % 5} days', retention_column = 'at')")
+    options = f"retention = '{1 + number % 5} days', retention_column = 'at', retention_timezone = 'UTC'"
+    client.insist("ddl", f"ALTER TABLE aging SET ({options})")
     with client.call("retained") as call:
         client.begin_reading(call)
         expired = "count(*) FILTER (WHERE at < '2000-01-01')"

@@ -86,6 +86,7 @@ impl Rig {
                 network: Arc::new(Plug { switch: switch.clone(), arrivals: arrivals.into() }),
                 log: log.clone(),
                 clock: Arc::new(SystemTime::now),
+                machine_uptime: || None,
                 runtime: runtime.clone(),
                 zone: None,
                 secret: Vec::new(),

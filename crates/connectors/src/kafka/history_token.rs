@@ -15,6 +15,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message as _, TopicPartitionList};
+use seamline_core::clock::MachineUptime;
 use seamline_core::source_writer::Offset;
 use seamline_core::{Error, SqlState};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use super::message::Message;
 use super::native::is_marker;
 use super::packed::{Packed, Unpacked};
 use super::settings::Settings;
-use crate::moment::{Moment, Uptime};
+use crate::moment::Moment;
 
 /// The number of a partition's leader, which rises with each election, and the offset of a message that it has written.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub struct LastRead {
     /// All that the partition had at this time has been read, in milliseconds since 1970.
     pub complete_at_ms: Option<i64>,
     /// The same time, by the uptime of the machine that read it.
-    pub complete_at_uptime: Option<Uptime>,
+    pub complete_at_uptime: Option<MachineUptime>,
     /// Its last gap, until the messages which that makes suspect have been read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+use std::time::SystemTime;
 
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
@@ -48,6 +49,8 @@ pub struct Rejects<'a> {
     index: HashMap<RowKey, Vec<Place>>,
     index_bytes: usize,
     last_rejected_at: i64,
+    /// The earliest time that a new reject gets. One that a slow clock had dated would expire too soon under a retention.
+    confirmed_time: SystemTime,
     /// If the table's partitions are merged.
     stamps: Option<Stamps>,
     since_gap: KeysSinceGap,
@@ -75,6 +78,7 @@ impl<'a> Rejects<'a> {
             index: HashMap::new(),
             index_bytes: 0,
             last_rejected_at: followed_through,
+            confirmed_time: SystemTime::UNIX_EPOCH,
             followed_through,
         }
     }
@@ -102,6 +106,9 @@ impl<'a> Rejects<'a> {
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
         let Decoded { mut replay, stamps, rejects, incomplete, expectations, awaits_new_key, repeats_deletion, .. } =
             decoded;
+        if !rejects.is_empty() || !incomplete.is_empty() {
+            self.confirmed_time = job.source_writer.snapshot().await?.confirmed_time();
+        }
         let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty() || awaits_new_key;
         let mut restored = None;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
@@ -287,7 +294,8 @@ impl<'a> Rejects<'a> {
 
     fn add(&mut self, mut reject: Reject, changes: &mut Changes) {
         if reject.rejected_at == 0 {
-            reject.rejected_at = chrono::Utc::now().timestamp_micros().max(self.last_rejected_at + 1);
+            let now = chrono::DateTime::<chrono::Utc>::from(SystemTime::now().max(self.confirmed_time));
+            reject.rejected_at = now.timestamp_micros().max(self.last_rejected_at + 1);
         }
         self.remember(&reject);
         // A doubt about a row comes after the reject of that row, if it has one, and then says nothing more.

@@ -208,12 +208,7 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             found => alter_table(catalog, found?, change),
         },
         Command::SetExpiry(id, expiry) => {
-            let old = catalog.get(id).and_then(|table| table.expiry.as_ref());
-            let expiry = expiry.map(|new| new.with_zones(old.iter().flat_map(|old| &old.zones)));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
-        }
-        Command::AddWriterZone(id, zone) => {
-            Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::AddWriterZone(id, zone))), Outcome::default()))
         }
         Command::Truncate { name, restart_identity } => truncate(catalog, &name, restart_identity),
         Command::Stage(table) => {

@@ -18,7 +18,7 @@ pub(super) fn check_command(
     max_bytes: usize,
     is_of_admin: bool,
 ) -> Result<()> {
-    use Definition::{AddWriterZone, Create, SetAcl, SetColumns, SetComment, SetSchema, SetSettings, SetUser};
+    use Definition::{Create, SetAcl, SetColumns, SetComment, SetSchema, SetSettings, SetUser};
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
     let changes_options = |definition: &Definition| {
@@ -27,7 +27,7 @@ pub(super) fn check_command(
     };
     if definitions.iter().any(|it| {
         changes_options(it)
-            || matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..) | AddWriterZone(..))
+            || matches!(it, Create(..) | SetColumns(..) | SetSchema(..) | SetUser(..))
             || matches!(it, SetAcl(..) | SetComment(..) | SetSettings(..))
     }) {
         size::check_change(size::of(&definitions), max_bytes)?;

@@ -11,7 +11,7 @@ use std::mem::{replace, take};
 use std::time::{Duration, SystemTime};
 
 use seamline_core::catalog::{Definition, ViewState};
-use seamline_core::clock::{Uptime, confirmed_time};
+use seamline_core::clock::{RetentionClock, Uptime, confirmed_time};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
     Allowance, Barrier, Catalog, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result, RowsScanned,
@@ -21,6 +21,7 @@ use seamline_core::{
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
+use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::Awaited;
@@ -73,6 +74,7 @@ struct Committing {
     uptime: Uptime,
     /// What the steady clocks of the leader, and of those who have run the epoch, said.
     times: Vec<SystemTime>,
+    retention_clock: RetentionClock,
     catalog: Catalog,
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
@@ -677,6 +679,7 @@ impl LiveGeneration {
             barrier_at: committing.barrier_at.wall,
             uptime: committing.uptime,
             confirmed_time,
+            retention_clock: committing.retention_clock,
             scanned: take(&mut committing.scanned),
             trailing,
             once_readable,
@@ -721,8 +724,8 @@ impl LiveGeneration {
         )
     }
 
-    /// The barrier that is due, if one is. `time` is by the leader's steady clock.
-    pub(crate) fn barrier(&mut self, now: Now, time: SystemTime, roster: &Roster) -> Option<Action> {
+    /// The barrier that is due, if one is.
+    pub(crate) fn barrier(&mut self, now: Now, clocks: Readings, roster: &Roster) -> Option<Action> {
         if !self.goes_on() || now.elapsed < self.not_before() {
             return None;
         }
@@ -748,7 +751,8 @@ impl LiveGeneration {
                 epoch,
                 barrier_at: now,
                 uptime,
-                times: vec![time],
+                times: vec![clocks.steady_time],
+                retention_clock: clocks.retention_clock,
                 catalog: self.catalog.clone(),
                 contents,
                 scanned: BTreeMap::new(),

@@ -8,6 +8,7 @@
 //! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
 
 mod cadence;
+mod clocks;
 mod fail_slow;
 mod gate;
 mod generation;
@@ -26,7 +27,6 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::catalog::Definition;
-use seamline_core::clock::SteadyClock;
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownership, Pace, RelationId, SqlState};
 
@@ -117,7 +117,7 @@ pub struct Leader {
     /// When no member last had an answer from the store.
     store_down_at: Duration,
     stall: Stall,
-    clock: SteadyClock,
+    clocks: clocks::LeaderClocks,
     next_tick: Duration,
 }
 
@@ -158,7 +158,7 @@ impl Leader {
             has_reserve: false,
             store_down_at: Duration::ZERO,
             stall: Stall::default(),
-            clock: SteadyClock::default(),
+            clocks: Default::default(),
             next_tick: Duration::ZERO,
         }
     }
@@ -166,6 +166,12 @@ impl Leader {
     /// The same leader, which leaves so many epochs unused before its first.
     pub fn skipping(self, skipped_epochs: u64) -> Self {
         Self { skipped_epochs, ..self }
+    }
+
+    /// Has the retention clock count this `outage`, which has been measured between the last commit and this leader's start.
+    pub fn after_outage(mut self, outage: Duration) -> Self {
+        self.clocks.measured_outage = outage;
+        self
     }
 
     /// The same leader, which first brings the views of an earlier release into line with its own, by these definitions.
@@ -601,7 +607,7 @@ impl Leader {
                 self.commands.extend(waiting);
                 live.pause_merges(self.handover.pauses_merges());
                 live.is_handing_over = self.handover.is_under_way();
-                out.extend(live.barrier(now, self.clock.read(now.elapsed, now.own_wall), &self.roster));
+                out.extend(live.barrier(now, self.clocks.read(now, self.commit.as_ref()), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {

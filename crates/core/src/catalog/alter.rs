@@ -151,9 +151,6 @@ impl Relation {
     /// Gives a column the type of `wider`, and its default if it has one.
     pub fn widen_column(&mut self, index: usize, wider: Column) {
         self.set_visible(self.visible());
-        if self.columns[index].has_local_times() && !wider.has_local_times() {
-            self.evolution.once_local.push(index);
-        }
         let column = &mut self.columns[index];
         (column.data_type, column.sql_type) = (wider.data_type, wider.sql_type);
         column.default = wider.default.or(column.default.take());

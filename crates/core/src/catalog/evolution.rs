@@ -22,8 +22,6 @@ pub struct Evolution {
     pub missing: Vec<Constant>,
     /// The names that dropped columns had, and no column has had since. A producer may still send them.
     pub dropped_names: Vec<String>,
-    /// The columns that had [local times](super::Column::has_local_times) when they were widened.
-    pub(super) once_local: Vec<usize>,
 }
 
 /// One value of any type.

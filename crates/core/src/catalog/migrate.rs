@@ -16,7 +16,7 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns), (31, declare_retention_zone)];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
@@ -35,6 +35,20 @@ fn declare_debezium_encodings(table: &mut Relation) {
 fn keep_system_columns(view: &mut Relation) {
     if let Kind::PlainView(sql) = &mut view.kind {
         sql.system_columns = SystemColumns::OfFirstRelease;
+    }
+}
+
+/// Has a retention on local times go by UTC-12, where clocks are earliest, so that no row of any zone expires early.
+///
+/// The zones that the retention has may be only those of sessions, and say nothing of streams or of later sessions. They were surely
+/// named only if UTC is among them, as no session added that.
+fn declare_retention_zone(table: &mut Relation) {
+    /// UTC-12. The IANA's names of fixed offsets have POSIX's sign.
+    const WESTERNMOST: &str = "Etc/GMT+12";
+    let Some(expiry) = &mut table.expiry else { return };
+    if table.columns[expiry.column].has_local_times() && !expiry.zones.iter().any(|zone| zone == "UTC") {
+        let zones = BTreeSet::from_iter(expiry.zones.iter().cloned().chain([WESTERNMOST.into()]));
+        expiry.zones = zones.into_iter().collect();
     }
 }
 

@@ -69,8 +69,6 @@ pub enum Definition {
     SetColumns(RelationId, Vec<Column>, Evolution),
     /// Sets or lifts a table's retention.
     SetExpiry(RelationId, Option<Expiry>),
-    /// Adds to a table's [writers' zones](Relation::writer_zones).
-    AddWriterZone(RelationId, String),
     /// Removes all rows of a table.
     Truncate(RelationId),
     /// Moves all rows of the second table into the first, which has the same layout and none of their keys.
@@ -502,8 +500,7 @@ impl Catalog {
                 (table.columns, table.evolution) = (columns.clone(), evolution.clone());
                 self.update_readers(*id);
             }
-            Definition::SetExpiry(id, expiry) => self.relation_mut(*id).set_expiry(expiry.clone()),
-            Definition::AddWriterZone(id, zone) => self.relation_mut(*id).add_writer_zone(zone),
+            Definition::SetExpiry(id, expiry) => self.relation_mut(*id).expiry.clone_from(expiry),
             Definition::Truncate(_) | Definition::Load(..) => {}
             Definition::Swap(old, new) => {
                 let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));

@@ -1,6 +1,5 @@
 //! A relation: whatever has columns and can be named in a query. It is a table, a view or an index.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -70,9 +69,6 @@ pub struct Relation {
     pub is_staging: bool,
     /// When its rows are deleted, if it is a table with a retention.
     pub expiry: Option<Expiry>,
-    /// The time zones, other than UTC, of the sessions that may have given it [local times](Column::has_local_times).
-    /// A retention on such a column goes by them all, whenever it is set.
-    pub writer_zones: BTreeSet<String>,
     /// The name that its primary key was given, if any: see [`Self::constraint_name`].
     pub key_name: Option<String>,
     /// If it is a temporary table, the name of its session's worker.
@@ -86,19 +82,13 @@ pub struct Expiry {
     pub column: usize,
     /// For how long after that time a row is kept, as an SQL interval.
     pub after: Box<str>,
-    /// The time zones, other than UTC, that the column's times may be in if their type has none. Sorted.
+    /// The time zones that the column's times may be in, besides UTC. Sorted. A column of [local times](Column::has_local_times) has at least one.
     pub zones: Box<[String]>,
 }
 
 impl Expiry {
-    /// The name under which a table's offsets have the zone that its streams were last found in. No stream or source has that name.
-    pub const PRODUCER: &str = "";
-
-    /// The same retention, with these zones too.
-    pub fn with_zones<'a>(self, more: impl IntoIterator<Item = &'a String>) -> Self {
-        let zones = BTreeSet::from_iter(more.into_iter().cloned().chain(self.zones));
-        Self { zones: zones.into_iter().collect(), ..self }
-    }
+    /// The name under which a retention of format 30 or earlier kept a row among its table's offsets. Readers of offsets skip that row.
+    pub const RETIRED_PRODUCER: &str = "";
 }
 
 /// Where a relation's rows come from.
@@ -165,24 +155,9 @@ impl Relation {
             evolution: Evolution::default(),
             is_staging: false,
             expiry: None,
-            writer_zones: BTreeSet::new(),
             key_name: None,
             session_worker: None,
         }
-    }
-
-    /// Gives it a retention, or none. One on a column that has or had local times also goes by its [writers' zones](Self::writer_zones).
-    pub(super) fn set_expiry(&mut self, expiry: Option<Expiry>) {
-        let is_local = |column: usize| {
-            self.columns.get(column).is_some_and(Column::has_local_times) || self.evolution.once_local.contains(&column)
-        };
-        self.expiry = expiry.map(|it| if is_local(it.column) { it.with_zones(&self.writer_zones) } else { it });
-    }
-
-    /// Notes a writer's zone, and has its retention go by that too.
-    pub(super) fn add_writer_zone(&mut self, zone: &str) {
-        self.writer_zones.insert(zone.into());
-        self.set_expiry(self.expiry.clone());
     }
 
     /// The name of its primary key, as a constraint.

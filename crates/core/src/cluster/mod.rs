@@ -65,6 +65,7 @@ pub trait Cluster: Send + Sync {
 
     /// Opens a producer's stream into a table, and fences any older one. Its `age` is how long ago its call may have
     /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
+    /// It is `FENCED` if the producer has ever had a token.
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>>;
 
     /// The same with a token from [`Self::next_offset`]. It is `FENCED` if a later one has been given out, whenever it arrives.
@@ -168,6 +169,11 @@ pub trait Snapshot: Send + Sync {
 
     /// A time that has passed, even if a clock is wrong.
     fn confirmed_time(&self) -> SystemTime;
+
+    /// The time by which rows expire. It has passed even if all nodes have just started with a clock that is ahead.
+    fn retention_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
+    }
 
     /// The catalog as of then.
     fn catalog(&self) -> &Arc<Catalog>;

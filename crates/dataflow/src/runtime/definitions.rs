@@ -68,7 +68,6 @@ impl Dataflow {
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetExpiry(..)
-            | Definition::AddWriterZone(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
             | Definition::SetSettings(..)

@@ -252,6 +252,8 @@ impl Cluster {
             barrier_at: SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * epoch.0 as u32,
             uptime: Default::default(),
             confirmed_time: SystemTime::UNIX_EPOCH,
+            retention_clock: None,
+            machine_uptime: None,
             scanned: BTreeMap::new(),
             trailing,
             once_readable: Default::default(),

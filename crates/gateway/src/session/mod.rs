@@ -722,25 +722,8 @@ impl Session {
             {
                 self.temporary.note_creation(relation);
             }
-            self.declare_zone(&planned.statement, snapshot.catalog()).await?;
         }
         Ok((planned, snapshot))
-    }
-
-    /// Has the table that a statement writes note this session's zone, for its retention. Like the reserving of serial
-    /// numbers, that is no part of the transaction, unless that has created the table.
-    async fn declare_zone(&mut self, statement: &Statement, catalog: &Catalog) -> Result<()> {
-        let zone = self.settings.get("timezone")?;
-        if zone != "UTC"
-            && let Some(command) = statement.zone_to_add(catalog, zone)
-        {
-            if statement.written_table().is_some_and(|table| table.provisional_place().is_some()) {
-                return self.hold_change(Change::Command(command)).await;
-            }
-            self.recent = None;
-            self.cluster.command(self.with_rights(command)).await?;
-        }
-        Ok(())
     }
 
     /// Does `work` with the names of `catalog`, and the epoch and time of `snapshot`.

@@ -59,6 +59,8 @@ impl Coordinator {
         let (timeline, now) = (entry.timeline, (self.environment.clock)());
         let skipped = entry.commit.as_ref().map(|last| epochs_to_skip(last.barrier_at, now));
         let leader = leader.skipping(skipped.unwrap_or(entry.cluster.epochs_to_skip()));
+        let measure_outage = || (self.environment.machine_uptime)()?.since(entry.commit.as_ref()?.machine_uptime?);
+        let leader = leader.after_outage(measure_outage().unwrap_or_default());
         let leader = leader.replanning(replan(&catalogs.last(), self.bind));
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
@@ -175,7 +177,9 @@ impl Coordinator {
                     let catalog = self.store_catalog(&mut catalogs, &mut planner, &proposal, &entry).await;
                     let lineage = entry.commit.take().map(|last| last.lineage).unwrap_or_default();
                     let lineage = lineage.then(Position { timeline: entry.timeline, epoch: proposal.epoch });
-                    entry.commit = Some(commit.insert(proposal.complete(catalog, lineage)).0.clone());
+                    let (completed, _) = commit.insert(proposal.complete(catalog, lineage));
+                    completed.machine_uptime = (self.environment.machine_uptime)();
+                    entry.commit = Some(completed.clone());
                 }
             }
             if !self.copy_to_store(&last, &entry, is_takeover).await {

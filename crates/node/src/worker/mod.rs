@@ -344,11 +344,7 @@ impl Shared {
         }
         let can_be_repeated = matches!(
             command.inner(),
-            Command::Flush
-                | Command::HoldCommits(_)
-                | Command::Cancel(_)
-                | Command::Retain(..)
-                | Command::AddWriterZone(..)
+            Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..)
         );
         let line = self.leader()?;
         match line.ask(|ticket| ToLeader::Command(ticket, command, *line.heard_of.lock())).await? {

@@ -308,6 +308,10 @@ impl Snapshot for Pinned {
         self.commit.confirmed_time
     }
 
+    fn retention_time(&self) -> SystemTime {
+        self.commit.retention_time()
+    }
+
     #[allow(clippy::misnamed_getters, reason = "clients get the catalog that is visible to them")]
     fn catalog(&self) -> &Arc<Catalog> {
         &self.visible_catalog

@@ -193,6 +193,7 @@ impl Rig {
             network: Arc::new(Port { name, switch: self.switch.clone(), incoming: incoming.into() }),
             log: self.log.clone(),
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
+            machine_uptime: || None,
             runtime: Handle::current(),
             zone: None,
             secret: Vec::new(),

@@ -105,6 +105,7 @@ impl Identity {
             network,
             log,
             clock: Arc::new(SystemTime::now),
+            machine_uptime: seamline_core::clock::MachineUptime::now,
             runtime: peers.clone(),
             zone: None,
             secret,

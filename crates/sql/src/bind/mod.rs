@@ -368,7 +368,7 @@ impl<'a> Binder<'a> {
                     self.create_table(name, columns, constraints, source.iter().any(is_postgres))?
                 };
                 let mut options = source.clone();
-                relation.expiry = take_expiry(&relation, &mut options, &self.zones)?;
+                relation.expiry = take_expiry(&relation, &mut options)?;
                 match (*if_not_exists, options) {
                     (_, options) if !options.is_empty() && options.iter().all(|(name, _)| name != "connector") => {
                         return Err(unsupported("CREATE TABLE ... WITH, other than for a connector or a retention,"));
@@ -484,7 +484,7 @@ impl<'a> Binder<'a> {
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
                     return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
                 }
-                let expiry = take_expiry(target.1, &mut options, &self.zones)?;
+                let expiry = take_expiry(target.1, &mut options)?;
                 if !options.is_empty() {
                     return Err(unsupported("an option of a table other than its retention"));
                 }

@@ -15,7 +15,6 @@ use seamline_core::{Catalog, RelationId};
 use crate::parse::{
     Edits, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
 };
-use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
 pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) -> String {
@@ -207,12 +206,8 @@ pub fn sink_statement(relation: &Relation, catalog: &Catalog, name: fn(&str) -> 
     Some(format!("CREATE SINK {} FROM {} WITH ({sink})", name(&relation.name), name(&from.name)))
 }
 
-/// The statement that would create a table, an index or a sink again, but for any secrets. It names the time zones of a retention,
-/// unless both that and the session that asks are in UTC.
-pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> String {
-    let zone_option = |name: &str, zone: Option<&str>| {
-        zone.or((!is_in_utc).then_some("UTC")).map(|zone| format!("{name} = {}", quote_string(zone)))
-    };
+/// The statement that would create a table, an index or a sink again, but for any secrets.
+pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
     // An index is in the schema of what it is on.
     let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
     let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
@@ -242,10 +237,8 @@ pub fn statement(relation: &Relation, catalog: &Catalog, is_in_utc: bool) -> Str
     let key = (!key.is_empty()).then(|| format!("{name}PRIMARY KEY ({})", columns(relation, key.iter().copied())));
     let expiry = relation.expiry.iter().map(|Expiry { column, after, zones }| {
         let column = &relation.columns[*column];
-        let zones = (!zones.is_empty()).then(|| zones.join(", "));
-        let zone = zone_option("retention_timezone", zones.as_deref())
-            .filter(|_| zones.is_some() || !Type::of(column).has_zone());
-        let zone = zone.map(|zone| format!(", {zone}")).unwrap_or_default();
+        let zone = (!zones.is_empty()).then(|| format!(", retention_timezone = {}", quote_string(&zones.join(", "))));
+        let zone = zone.unwrap_or_default();
         format!("retention = {}, retention_column = {}{zone}", quote_string(after), quote_string(&column.name))
     });
     let options = Vec::from_iter(relation.source.iter().map(|source| source.to_string()).chain(expiry)).join(", ");

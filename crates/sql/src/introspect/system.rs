@@ -423,7 +423,7 @@ async fn offsets(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
     while let Some(batch) = batches.try_next().await? {
         for (row, &table) in batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate() {
             if let Some(table) = snapshot.catalog().get(RelationId(table as u32)).filter(|it| it.sink.is_none())
-                && batch.column(1).as_string::<i32>().value(row) != Expiry::PRODUCER
+                && batch.column(1).as_string::<i32>().value(row) != Expiry::RETIRED_PRODUCER
             {
                 let producer = Type::Text.to_text(batch.column(1), row).and_then(text);
                 rows.push(vec![text(&table.name), producer, Type::BigInt.to_text(batch.column(2), row)]);

@@ -12,13 +12,13 @@ pub mod write;
 
 use std::collections::BTreeSet;
 
-use seamline_core::catalog::{Column, Relation, name};
+use seamline_core::catalog::{Relation, name};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
 use seamline_core::write::{Action, Dml};
-use seamline_core::{Catalog, Epoch, RelationId};
+use seamline_core::{Epoch, RelationId};
 
 use self::explain::Explain;
 use self::returning::Returning;
@@ -147,15 +147,6 @@ impl Statement {
             Self::CopyIn(CopyIn { target, .. }) | Self::CopyFiles(CopyFiles { target, .. }) => Some(target.table),
             _ => None,
         }
-    }
-
-    /// The command that must be committed before it runs in a `zone` other than UTC, if it may give local times to a table
-    /// that doesn't yet have that zone among its writers'.
-    pub fn zone_to_add(&self, catalog: &Catalog, zone: &str) -> Option<Command> {
-        let id = self.written_table()?;
-        let table = catalog.get(id)?;
-        let is_new = table.columns.iter().any(Column::has_local_times) && !table.writer_zones.contains(zone);
-        is_new.then(|| Command::AddWriterZone(id, zone.into()))
     }
 
     /// Whether it reads one of the views in the schema `seamline`.

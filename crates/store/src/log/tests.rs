@@ -162,6 +162,8 @@ fn committing(number: u64, epoch: u64) -> Entry {
         barrier_at,
         uptime,
         confirmed_time,
+        retention_clock: None,
+        machine_uptime: None,
         scanned,
         trailing,
         once_readable: Default::default(),

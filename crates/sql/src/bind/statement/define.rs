@@ -250,8 +250,7 @@ impl<'a> Binder<'a> {
         self.binding.take();
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        let mut relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
-        relation.writer_zones.extend(self.zones.operations.clone());
+        let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
         Ok((relation, self.finish(table)))
     }
 
@@ -377,7 +376,7 @@ impl<'a> Binder<'a> {
         let Some(rejects) = table.source.as_ref().and_then(|_| self.context.catalog.get(table.rejects_id(id))) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" has no source", table.name)));
         };
-        let expiry = take_expiry(rejects, &mut options, &self.zones)?;
+        let expiry = take_expiry(rejects, &mut options)?;
         refuse([(!options.is_empty(), "an option of a table of rejects other than its retention")])?;
         let (name, to) = (rejects.name.clone(), self.new_name(name)?);
         let rename =

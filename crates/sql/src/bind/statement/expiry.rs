@@ -1,10 +1,9 @@
 //! A table's retention: its options, and the test for the rows that it no longer keeps.
 //!
-//! A `timestamp` or a `date` doesn't say which zone it is in. `now()` gives it the session's, and streams mostly have UTC. So a
-//! retention has the zones of the sessions that have set it or ever written its table, and a row expires only once it has by the
-//! clocks of all these and of UTC. A writer's zone is committed before its write is sent, and a deletion is bound to the
-//! zones that it went by, so none can meet a row from a zone that it has left out.
+//! A `timestamp` or a `date` doesn't say which zone it is in, and a wrong guess deletes live rows. So a retention on such a column
+//! must name its zones. A row expires only once it has by the clocks of all these, and of UTC, which is what streams mostly send.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use seamline_core::catalog::{Expiry, Relation};
@@ -43,26 +42,24 @@ pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
     Scalar::selection(vec![binder.substitute("a < b", vec![row[*column].into(), cutoff])?], &row)
 }
 
-/// Takes the options of a retention out of those of a table, if there are any. `zones` are the session's.
-pub(in crate::bind) fn take_expiry(
-    table: &Relation,
-    options: &mut Vec<(String, Secret)>,
-    zones: &Zones,
-) -> Result<Option<Expiry>> {
+/// Takes the options of a retention out of those of a table, if there are any. If the table has a retention already, its zones stay
+/// unless they or the column are replaced, and they can be replaced alone.
+pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, Secret)>) -> Result<Option<Expiry>> {
     let mut take = |name: &str| options.extract_if(.., |option| option.0 == name).last().map(|(_, value)| value.0);
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
     // A `retention` deletes old rows, which bounds a table that would only grow; the gain was not measured. Off because
     // a deletion can't be undone. Turn it on for events that are of no use after some time. journal/clocks.md says
     // which clock decides, and journal/dead-rows.md what such deletions cost views.
-    let (after, name) = match (take("retention"), take("retention_column")) {
-        (None, None) => return Ok(None),
-        (Some(after), Some(name)) => (after, name),
+    let (after, name, listed) = (take("retention"), take("retention_column"), take("retention_timezone"));
+    let (after, name) = match (after, name, &table.expiry) {
+        (Some(after), Some(name), _) => (after, name),
+        (None, None, _) if listed.is_none() => return Ok(None),
+        (None, None, Some(old)) => (old.after.to_string(), table.columns[old.column].name.clone()),
+        (None, None, None) => {
+            return Err(invalid("the option retention_timezone needs retention and retention_column".into()));
+        }
         _ => return Err(invalid("the options retention and retention_column go together".into())),
     };
-    // Listed zones keep a local time from expiring hours early; the gain was not measured. None but the session's is
-    // assumed, as rows of more easterly zones then stay longer. List those whose times a `timestamp` or `date` column
-    // already has, or will get from streams. See journal/bugs/retention-in-another-zone.md.
-    let listed = take("retention_timezone");
     // Its log may omit an updated row's large values, which are then taken from the row that has been deleted here.
     let is_postgres =
         |(name, value): &(String, Secret)| name == "connector" && value.0.eq_ignore_ascii_case("postgres");
@@ -79,12 +76,24 @@ pub(in crate::bind) fn take_expiry(
     let parsed = Type::Interval.parse([Some(after.as_str())]).map_err(|(_, error)| error)?;
     let after = Type::Interval.to_text(&parsed, 0).filter(|text| !text.contains('-'));
     let after = after.ok_or_else(|| invalid("a retention can't be negative".into()))?;
-    let listed = listed.or_else(|| zones.operations.clone().filter(|_| !ty.has_zone()));
-    // UTC always counts. Alone it is kept, as a retention without any zone has to infer that of its streams.
-    let is_kept = |name: &&str| *name != "UTC" || listed.as_deref() == Some("UTC");
-    let names = listed.iter().flat_map(|list| list.split(',')).map(str::trim).filter(is_kept);
-    let zones = names.map(|name| Zone::of_session(name).map(|_| name.to_owned())).collect::<Result<Vec<_>>>()?;
-    let expiry = Expiry { column, after: after.into(), zones: Box::default() }.with_zones(&zones);
+    let zones = match (listed, &table.expiry) {
+        (Some(list), _) => parse_zones(&list)?,
+        (None, Some(old)) if old.column == column => old.zones.clone(),
+        (None, _) => Box::default(),
+    };
+    if zones.is_empty() && table.columns[column].has_local_times() {
+        return Err(invalid(format!(
+            "the retention_column \"{name}\" has no time zone, so the option retention_timezone must name the zone of its values, \
+             such as retention_timezone = 'UTC' or 'America/New_York'"
+        )));
+    }
+    let expiry = Expiry { column, after: after.into(), zones };
     expired_rows(&Relation { expiry: Some(expiry.clone()), ..table.clone() }, SystemTime::UNIX_EPOCH)?;
     Ok(Some(expiry))
+}
+
+/// The names in a list of time zones with commas between, sorted.
+fn parse_zones(list: &str) -> Result<Box<[String]>> {
+    let names = BTreeSet::from_iter(list.split(',').map(str::trim));
+    names.into_iter().map(|name| Zone::of_session(name).map(|_| name.to_owned())).collect()
 }

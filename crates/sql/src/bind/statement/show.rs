@@ -57,7 +57,7 @@ impl Binder<'_> {
             (Noun::Function, Some(sql)) => {
                 definition::function_statement(&self.with_shown_defaults(relation), &self.shown_body(relation, sql))
             }
-            _ => definition::statement(&self.with_shown_defaults(relation), self.context.catalog, is_in_utc),
+            _ => definition::statement(&self.with_shown_defaults(relation), self.context.catalog),
         };
         let statement = Scalar::literal(Type::Text, statement);
         let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
