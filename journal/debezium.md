@@ -1,5 +1,7 @@
 # Reading Debezium's messages without guessing
 
+[A later design](debezium-declarations.md) has replaced what this says of null arrays, and of what stays silent.
+
 ## The problem
 
 The decoder had been written from messages in Debezium's form, and the tests never ran Debezium. With the real one's defaults, each row with a `numeric` was rejected. Without schemas, a `timestamp(3)`

@@ -7,7 +7,8 @@ import re
 import psycopg
 import pytest
 
-from harness import Upstream, debezium, known_issue, refused, shows_bug, until
+from harness import Upstream, debezium, refused, until
+from harness.debezium import KEEPS_NULLS
 from harness.registry import Registry
 
 TOPIC = "db.public.t"
@@ -101,15 +102,19 @@ def await_equal(cluster, upstream, columns="*"):
 WITHOUT_SCHEMAS = {"converter.schemas.enable": "false"}
 FLATTENED = {"transforms": "flat", "transforms.flat.type": "io.debezium.transforms.ExtractNewRecordState"}
 STRINGS = {"decimal.handling.mode": "string", "interval.handling.mode": "string", "time.precision.mode": "isostring"}
-DECLARED = {"time_unit": "us, timestamp(3)=ms, timestamp(3)[]=ms", "decimal_mode": "precise", "binary_mode": "bytes"}
+DECLARED = {
+    "time_unit": "us, timestamp(3)=ms, timestamp(3)[]=ms, interval=us",
+    "decimal_mode": "precise",
+    "binary_mode": "bytes",
+}
 
 
 @pytest.mark.parametrize(
     "settings, options, as_text",
     [
-        ({}, {}, AS_TEXT),
-        (FLATTENED, {"format": "upsert-json"}, AS_TEXT),
-        (WITHOUT_SCHEMAS, DECLARED, {}),
+        ({}, {"time_unit": "interval=us"}, AS_TEXT),
+        (FLATTENED, {"format": "upsert-json", "time_unit": "interval=us"}, AS_TEXT),
+        (WITHOUT_SCHEMAS, DECLARED | KEEPS_NULLS | {"text_arrays": "text[]"}, {}),
         (STRINGS | {"binary.handling.mode": "hex"}, {"binary_mode": "hex"}, {}),
     ],
     ids=["defaults", "flattened", "without-schemas", "strings"],
@@ -134,6 +139,8 @@ def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, s
 
     upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})")
     insert(1)
+    # The arrays that may be null here aren't large, or have a placeholder.
+    options = options | {"replica_identity": "full"}
     start(columns(lambda type: "text" if type in as_text else type.replace("(3)", "")), settings, **options)
     await_equal(cluster, upstream, compared)
 
@@ -142,10 +149,7 @@ def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, s
     upstream.sql('UPDATE t SET "text" = NULL, "integer[]" = NULL, "numeric[]" = NULL WHERE id = 13')
     await_equal(cluster, upstream, compared)
 
-    if settings == FLATTENED:
-        # Nothing ties a flattened row to the deletion of its old key.
-        upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
-        cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
     upstream.sql("UPDATE t SET id = id + 100", "UPDATE t SET n = 2")
     await_equal(cluster, upstream, compared)
 
@@ -161,7 +165,8 @@ def test_the_common_types_arrive_through_confluents_avro_converter(stack, upstre
 
     upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})", "INSERT INTO t VALUES (9)")
     declared = columns(lambda type: "text" if type in AS_TEXT else type.replace("(3)", ""))
-    start(declared, settings | {"converter.schema.registry.url": url}, format=format, schema_registry=url)
+    options = {"replica_identity": "full", "time_unit": f"c{[*samples].index('interval')}=us"}
+    start(declared, settings | {"converter.schema.registry.url": url}, format=format, schema_registry=url, **options)
     for id in range(4):
         upstream.sql(f"INSERT INTO t VALUES ({id}, 0, {', '.join(it[id % len(it)] for it in samples.values())})")
     upstream.sql("UPDATE t SET n = 1", "DELETE FROM t WHERE id = 3")
@@ -219,7 +224,7 @@ def test_a_large_array_that_passes_for_text_does_not_turn_null(upstream, start, 
     hosts = large_array("'0.0.0.0'::inet + (random() * 4e9)::bigint")
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int, hosts inet[])", f"INSERT INTO t VALUES (1, 0, {hosts})")
     format = "upsert-json" if settings == FLATTENED else "debezium-json"
-    start("id int PRIMARY KEY, n int, hosts text[]", settings, format=format)
+    start("id int PRIMARY KEY, n int, hosts text[]", settings, format=format, **KEEPS_NULLS)
     upstream.sql("UPDATE t SET n = 1")
     await_error(cluster, "REPLICA IDENTITY FULL")
     upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
@@ -233,7 +238,7 @@ def test_a_large_array_that_passes_for_integers_without_schemas_does_not_turn_nu
     upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int, a smallint[])")
     upstream.sql(f"INSERT INTO t VALUES (1, 0, {large_array('(random() * 3e4)::smallint')})")
     format = "upsert-json" if flattened else "debezium-json"
-    start("id int PRIMARY KEY, n int, a int[]", WITHOUT_SCHEMAS | flattened, format=format)
+    start("id int PRIMARY KEY, n int, a int[]", WITHOUT_SCHEMAS | flattened, format=format, **KEEPS_NULLS)
     upstream.sql("UPDATE t SET n = 1")
     await_error(cluster, "REPLICA IDENTITY FULL")
     upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
@@ -251,7 +256,6 @@ def test_a_large_array_survives_a_flattened_change_of_key_without_headers(upstre
     await_error(cluster, "REPLICA IDENTITY FULL")
     upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET id = id")
     cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
-    cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
     await_equal(cluster, upstream)
 
 
@@ -269,13 +273,9 @@ def test_a_large_value_whose_key_moves_to_another_partition_is_not_lost(upstream
     upstream.sql("UPDATE t SET id = -id")
     await_messages(4 * 40)
     await_error(cluster, "REPLICA IDENTITY FULL")
-    rejected = [
-        json.loads(key)["payload"]["id"] if key else int(re.search(r"key is \((.*)\)", reason)[1])
-        for key, reason in cluster.sql("SELECT key, reason FROM t_rejected")
-    ]
+    rejected = [json.loads(key)["payload"]["id"] for (key,) in cluster.sql("SELECT key FROM t_rejected")]
     upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL", f"UPDATE t SET id = id WHERE id = ANY(ARRAY{rejected})")
     await_messages(4 * 40 + len(rejected))
-    cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
     await_equal(cluster, upstream)
 
 
@@ -314,9 +314,12 @@ def test_a_null_is_doubted_by_its_type_upstream(stack, upstream, start, cluster,
     upstream.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, {theirs})")
     settings, options = in_avro(stack, is_avro)
     start(f"id int PRIMARY KEY, n int, {ours}", settings, on_error="skip", **options)
-    insertions = [f"INSERT INTO t (id, c{at}) VALUES ({at}, {it[2]})" for at, it in enumerate(samples)]
-    reasons = rejects_after(cluster, upstream, *insertions, "UPDATE t SET n = 1")
-    assert [re.search(r'"c(.)" may not be NULL', reason)[1] for reason in reasons] == list("012345")
+    for at, (_, _, value) in enumerate(samples):
+        small = {4: "B'1'::bit(20000)", 5: "1"}
+        values = ", ".join(value if other == at else small.get(other, "'{}'") for other in range(len(samples)))
+        upstream.sql(f"INSERT INTO t VALUES ({at}, 0, {values})")
+    reasons = rejects_after(cluster, upstream, "UPDATE t SET n = 1")
+    assert [re.search(r'column "c(.)": .* may not be NULL', reason)[1] for reason in reasons[:6]] == list("012345")
 
 
 def test_a_deletion_whose_key_is_made_up_or_shared_leaves_a_reject(upstream, start, cluster):
@@ -345,7 +348,9 @@ def test_no_type_makes_an_ordinary_deletion_look_like_another_rows(stack, upstre
     ours = ", ".join(f"c{n} {'text' if it in AS_TEXT else it.replace('(3)', '')}" for n, it in enumerate(samples))
     upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t (id int PRIMARY KEY, {theirs})")
     of_avro, options = in_avro(stack, settings is None)
-    start(f"id int PRIMARY KEY, {ours}", settings or of_avro, **options)
+    start(
+        f"id int PRIMARY KEY, {ours}", settings or of_avro, time_unit=f"c{[*samples].index('interval')}=us", **options
+    )
     insert = f"INSERT INTO t SELECT generate_series(0, 1), {', '.join(samples.values())}"
     for identity in "DEFAULT", "FULL":
         upstream.sql(f"ALTER TABLE t REPLICA IDENTITY {identity}", f"{insert}; DELETE FROM t")
@@ -363,10 +368,10 @@ def test_an_array_of_intervals_which_debezium_leaves_out_is_not_null(upstream, s
 
 
 def test_an_array_that_debezium_leaves_out_is_not_taken_for_null(upstream, start, cluster):
-    """Unless it has been added here, which may come before upstream does."""
+    """Unless it is declared that upstream may not have it yet."""
     upstream.sql("CREATE DOMAIN d AS int", "CREATE TABLE t (id int PRIMARY KEY, bits bit(3)[], ds d[])")
-    start("id int PRIMARY KEY, bits text[], ds int[]", ignored_columns="ds")
-    cluster.sql("ALTER TABLE t ADD early int[]")
+    start("id int PRIMARY KEY, bits text[], ds int[]", ignored_columns="ds", replica_identity="full")
+    cluster.sql("ALTER TABLE t ADD early int[]", "ALTER TABLE t SET (partial_columns = 'early')")
     for id, (column, ignored) in enumerate([("bits", "bits"), ("ds", "bits, ds")]):
         upstream.sql(f"INSERT INTO t VALUES ({id}, '{{101}}', '{{1}}')")
         until(lambda: cluster.sql("SELECT 1 FROM t_rejected"), "the row is rejected")
@@ -377,7 +382,6 @@ def test_an_array_that_debezium_leaves_out_is_not_taken_for_null(upstream, start
     await_equal(cluster, upstream, "id")
 
 
-@known_issue("some of Debezium's messages look just like right ones")
 @pytest.mark.parametrize(
     "theirs, ours, value, settings",
     [
@@ -395,8 +399,7 @@ def test_a_value_that_no_message_shows_to_be_false_is_not_served(
     start(f"id int PRIMARY KEY, n int, v {ours}", settings, format=format, on_error="skip")
     reasons = rejects_after(cluster, upstream, f"INSERT INTO t VALUES (1, 0, {value})", "UPDATE t SET id = 2")
     ours, theirs = (side.sql("SELECT v IS NULL FROM t WHERE id = 2") for side in (cluster, upstream))
-    with shows_bug():
-        assert any('"v"' in reason for reason in reasons) or ours == theirs
+    assert any('"v"' in reason for reason in reasons) or ours == theirs
 
 
 def test_a_null_that_arrives_as_its_default_names_the_setting(upstream, tansu, cluster, tmp_path):
@@ -415,6 +418,18 @@ def test_a_null_that_arrives_as_its_default_names_the_setting(upstream, tansu, c
         until(lambda: cluster.value("SELECT count(DISTINCT key) FROM t_rejected") == 1, "the NULL has come")
         cluster.sql("ALTER TABLE t SET (replace_null_with_default = 'false')")
         await_equal(cluster, upstream)
+
+
+def test_an_interval_with_months_names_the_setting(upstream, tansu, cluster, tmp_path):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, v interval)", "INSERT INTO t VALUES (1, '1 year 2 mons 3 days')")
+    tansu.create(TOPIC, 1)
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, v interval) {tansu.source(TOPIC, format='debezium-json')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    with debezium.running(upstream, tansu, tmp_path):
+        await_error(cluster, "interval.handling.mode=string")
+    until(lambda: upstream.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"), "the slot is free")
+    with debezium.running(upstream, tansu, tmp_path, **{"interval.handling.mode": "string"}):
+        await_equal(cluster, upstream, "id, v::text")
 
 
 def test_a_truncation_and_changes_of_columns(upstream, start, cluster):

@@ -1,11 +1,9 @@
-"""Nulls that may stand for a large array, where neither its type nor a header says so; and those that can't."""
-
-import json
+"""A null that Debezium may have sent for a large array is rejected, until an option declares that it is NULL."""
 
 import pytest
 
 from harness import refused
-from harness.debezium import OMITTED, TEXT, Debezium, struct
+from harness.debezium import KEEPS_NULLS, OMITTED, TEXT, Debezium, struct
 from harness.kafka import Topic, await_offsets
 
 LARGE = [f"10.0.{n // 256}.{n % 256}" for n in range(2000)]
@@ -18,7 +16,7 @@ class Table(Topic):
     """The table `t` of an `id` and an array `a`, and its topic."""
 
     def __init__(self, cluster, mock, format, type="text[]", **options):
-        super().__init__(cluster, mock, format=format, **options)
+        super().__init__(cluster, mock, format=format, **KEEPS_NULLS, **options)
         self.follow(f"id int PRIMARY KEY, a {type}")
 
     def reasons(self):
@@ -73,17 +71,16 @@ def test_a_large_array_from_before_the_topic_was_attached_does_not_turn_null(clu
     cluster.sql(f"ALTER TABLE t SET {mock.source('t', format='debezium-json').removeprefix('WITH ')}")
     mock.send("t", [EVENTS.at(id).update(id=id, a=None) for id in (1, 2)])
     await_offsets(cluster, {"t/0": 1})
-    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(0,)]
+    assert cluster.sql("SELECT source_offset FROM t_rejected ORDER BY 1") == [(0,), (1,)]
 
 
-def test_without_schemas_a_large_document_from_before_the_topic_was_attached_may_turn_null(cluster, mock):
-    """Only the last may be an array upstream."""
-    topic, documents = Topic(cluster, mock, format="debezium-json"), [{"a": LARGE}, [{"a": LARGE}], NUMBERS]
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a jsonb)")
-    cluster.sql(*(f"INSERT INTO t VALUES ({id}, '{json.dumps(it)}')" for id, it in enumerate(documents)))
+def test_without_schemas_a_document_from_before_the_topic_was_attached_may_be_an_array(cluster, mock):
+    topic = Topic(cluster, mock, format="debezium-json")
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a jsonb)", f"INSERT INTO t VALUES (1, '{NUMBERS}')")
     topic.attach()
-    topic.send(*(BARE.at(1 + id).update(id=id, a=None) for id in range(3)))
-    assert cluster.sql("SELECT source_offset FROM t_rejected") == [(2,)]
+    topic.send(BARE.at(1).update(id=1, a=None))
+    with refused("22000", "REPLICA IDENTITY FULL"):
+        topic.rows()
 
 
 def test_a_placeholder_shows_that_null_is_null(follow):
@@ -94,13 +91,48 @@ def test_a_placeholder_shows_that_null_is_null(follow):
     assert table.rows() == [(1, None)]
 
 
-def test_a_small_array_of_strings_turns_null_beside_large_values(follow):
+@pytest.mark.parametrize("type", ["text[]", "jsonb", "text"])
+@pytest.mark.parametrize("op", ["c", "u", "flattened"])
+def test_a_null_array_needs_a_declaration_though_no_large_one_was_seen(follow, op, type):
+    """Compaction may have removed that, and an insertion may be half of a change of key."""
+    table = follow("upsert-json" if op == "flattened" else "debezium-json", type=type)
+    table.send(flat(1, None) if op == "flattened" else EVENTS.at(1).event(op, after={"id": 1, "a": None}))
+    table.check_blocked()
+    table.cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
+    assert table.rows() == [(1, None)]
+
+
+def test_a_null_array_in_a_snapshot_is_null(follow):
     table = follow()
-    table.send(EVENTS.at(1).insert(id=1, a=["x"], body="y" * 9000), EVENTS.at(2).update(id=1, a=None, body="z" * 9000))
-    table.send(
-        EVENTS.at(3).insert(id=2, a=LARGE), EVENTS.at(4).insert(id=3, a=["x"]), EVENTS.at(5).update(id=3, a=None)
-    )
-    assert table.rows() == [(1, None), (2, LARGE), (3, None)]
+    table.send(EVENTS.at(1).event("r", after={"id": 1, "a": None}), EVENTS.at(2).insert(id=2, a=LARGE))
+    assert table.rows() == [(1, None), (2, LARGE)]
+
+
+def test_an_array_is_doubted_once_it_is_added_or_its_declaration_is_reset(follow):
+    table, events = follow(replica_identity="full"), Debezium(a=STRINGS, b=STRINGS)
+    table.cluster.sql("ALTER TABLE t ADD b text[]", "ALTER TABLE t RESET (replica_identity)")
+    table.send(events.at(1).update(id=1, a=[], b=None))
+    table.check_blocked()
+
+
+def test_without_schemas_a_null_may_be_an_array_of_bits_under_any_identity(follow):
+    table = follow(replica_identity="full")
+    table.send(BARE.at(1).event("r", after={"id": 1, "a": None}))
+    with refused("22000", "text_arrays = 'a'"):
+        table.rows()
+    table.cluster.sql("ALTER TABLE t SET (text_arrays = 'a')")
+    assert table.rows() == [(1, None)]
+
+
+@pytest.mark.parametrize("format", ["debezium-json", "upsert-json"])
+def test_an_added_array_that_messages_lack_may_be_one_that_debezium_leaves_out(follow, format):
+    table = follow(format)
+    table.cluster.sql("ALTER TABLE t ADD b int[]")
+    table.send(flat(1, []) if format == "upsert-json" else EVENTS.at(1).insert(id=1, a=[]))
+    with refused("22000", "partial_columns = 'b'"):
+        table.rows()
+    table.cluster.sql("ALTER TABLE t SET (partial_columns = 'b')")
+    assert table.rows() == [(1, [], None)]
 
 
 @pytest.mark.parametrize("type, large", [("text[]", LARGE), ("float8[]", NUMBERS)], ids=["text", "floats"])
@@ -108,7 +140,7 @@ def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow, type, lar
     table = follow(on_error="skip", type=type)
     table.send(BARE.at(1).insert(id=1, a=large), BARE.at(2).update(id=1, a=None), BARE.at(3).update(id=1, a=None))
     assert table.rows() == [(1, None)]
-    (reason,) = table.reasons()
+    reason, _ = table.reasons()
     assert "was stored" in reason and "replica_identity = 'full'" in reason and reason.endswith("bigint[]")
 
 
@@ -168,14 +200,12 @@ def test_another_producers_large_arrays_turn_null_and_change_their_keys(follow, 
 
 
 def test_large_arrays_in_messages_just_like_flattened_events_turn_null_once_that_is_declared(follow):
-    """A small array, and a change of key, need no declaration."""
     table = follow("upsert-json", type="float8[]")
     rows = [({"id": id}, {"id": id, "a": a}) for id, a in [(1, NUMBERS), (1, None), (2, NUMBERS), (3, None)]]
     table.send(*rows[:3], tombstone(2), rows[3], headers={"trace": "1"})
     table.send(*(({"id": 4}, {"id": 4, "a": a}) for a in ([1], None)), tombstone(4), partition=1)
     table.send(*(({"id": 5}, {"a": a}) for a in ([1], None)), tombstone(5), partition=1)
-    (reason,) = table.reasons()
-    assert "If Debezium doesn't write this topic" in reason
+    assert ["If Debezium doesn't write this topic" in reason for reason in table.reasons()] == [True] * 2
     table.check_blocked()
     table.cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
     assert (table.rows(), table.reasons()) == ([(1, None), (3, None)], [])
@@ -200,8 +230,6 @@ def test_a_change_of_key_without_headers_blocks_reads_until_its_row_is_sent_whol
     table.check_blocked()
 
     table.send(whole, partition=partition)
-    table.cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
-    table.cluster.sql("DELETE FROM t_rejected WHERE reason LIKE '%delete this reject%'")
     assert table.rows() == [(2, LARGE)]
 
 
@@ -212,20 +240,7 @@ def test_a_deletion_is_in_doubt_where_another_worker_may_read_the_new_key(follow
     table.check_blocked()
 
 
-def test_unrelated_deletions_and_null_arrays_pass_through_restarts(follow):
-    table = follow()
-    table.send(EVENTS.at(1).insert(id=1, a=LARGE), EVENTS.at(2).insert(id=2, a=LARGE))
-    table.send(EVENTS.at(4).insert(id=3, a=None), partition=1)
-    table.send(*EVENTS.at(3).delete(id=1, a=None))
-    table.restart()
-    table.send(EVENTS.at(6).insert(id=4, a=None), partition=1)
-    table.send(*EVENTS.at(5).delete(id=2, a=None))
-    assert table.rows() == [(3, None), (4, None)]
-
-
-def test_flattened_deletions_and_null_arrays_pass_if_they_cannot_be_one_change(follow):
-    """First no array is large, and then another row lies between them in the only partition."""
+def test_another_producers_small_arrays_turn_null(follow):
     table = follow("upsert-json")
-    table.send(flat(1, ["x"]), tombstone(1), flat(2, None))
-    table.send(flat(3, LARGE), tombstone(3), flat(4, ["x"]), flat(5, None))
-    assert table.rows() == [(2, None), (4, ["x"]), (5, None)]
+    table.send(*(({"id": 1}, {"id": 1, "a": a}) for a in (["x"], None)))
+    assert table.rows() == [(1, None)]

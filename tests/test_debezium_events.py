@@ -12,6 +12,7 @@ from harness import patiently, refused
 from harness.debezium import (
     BOOLEAN,
     INT,
+    KEEPS_NULLS,
     MICROSECONDS,
     MILLISECONDS,
     MONEY,
@@ -60,7 +61,11 @@ def test_control_debezium_inserts_updates_and_deletes(cluster, follow, schemas):
         topic.insert(id=2, n=2, note=""),
         topic.update(id=1, n=None, note=OMITTED),
     ]
-    follow("id int PRIMARY KEY, n int, note text", changes + topic.delete(id=2, n=None, note=None))
+    follow(
+        "id int PRIMARY KEY, n int, note text",
+        changes + topic.delete(id=2, n=None, note=None),
+        **({} if schemas else KEEPS_NULLS),
+    )
     assert rows(cluster) == [(1, None, "long")]
 
 
@@ -113,7 +118,12 @@ def test_a_placeholder_of_another_spelling_is_not_stored(cluster, follow, spelli
     topic = Debezium(schemas=False)
     first = topic.insert(id=1, note="long", list=[1], a="", b="")
     second = topic.update(id=1, note="omitted", list=list(b"omitted"), a=OMITTED, b="[omitted]")
-    follow("id int PRIMARY KEY, note text, list int[], a text, b text", [first, second], unavailable_value=spelling)
+    follow(
+        "id int PRIMARY KEY, note text, list int[], a text, b text",
+        [first, second],
+        unavailable_value=spelling,
+        **KEEPS_NULLS,
+    )
     assert rows(cluster) == [(1, "long", [1], OMITTED, "[omitted]")]
 
 
@@ -191,7 +201,7 @@ def test_a_table_with_a_column_for_the_payload_stores_it_whole(cluster, follow):
 
 def test_upserts_do_not_store_debeziums_placeholder(cluster, follow):
     changes = [({"id": 1}, {"id": 1, "v": "long"}), ({"id": 1}, {"id": 1, "v": OMITTED})]
-    follow("id int PRIMARY KEY, v text", changes, format="upsert-json")
+    follow("id int PRIMARY KEY, v text", changes, format="upsert-json", **KEEPS_NULLS)
     assert rows(cluster) == [(1, "long")]
 
 
@@ -206,6 +216,12 @@ def test_declarations_that_do_not_fit_the_table_are_refused(cluster, mock):
         ("replace_null_with_default", "maybe"),
         ("field_aliases", "at"),
         ("ignored_columns", "id"),
+        ("field_aliases", "at="),
+        ("partial_columns", "other"),
+        ("time_unit", "id=ms"),
+        ("decimal_mode", "at=precise"),
+        ("binary_mode", "at=hex"),
+        ("truncated_at", "1/1"),
     ]:
         with refused("22023", option):
             cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp) {mock.source('t', **{option: value})}")
@@ -229,32 +245,37 @@ def rows_after_setting(cluster, option, value):
 def test_milliseconds_without_schemas_are_not_taken_for_microseconds(cluster, follow):
     topic, times = Debezium(schemas=False), {"at": NOON_MS, "fine": NOON_MS * 1000}
     changes = [topic.insert(id=1, note="long", **times), topic.update(id=1, note=OMITTED, **times)]
-    follow("id int PRIMARY KEY, at timestamp, fine timestamp, note text", changes)
+    follow("id int PRIMARY KEY, at timestamp, fine timestamp, note text", changes, **KEEPS_NULLS)
     assert rows_after_setting(cluster, "time_unit", "us, at=ms") == [(1, NOON, NOON, "long")]
 
 
 @pytest.mark.parametrize("mode, expected", [("precise", "-26588.24"), ("string", "1234")])
 def test_a_decimal_without_schemas_is_not_taken_for_digits(cluster, follow, mode, expected):
-    follow("id int PRIMARY KEY, v numeric(10, 2)", [Debezium(schemas=False).insert(id=1, v=cents(-2658824))])
+    follow(
+        "id int PRIMARY KEY, v numeric(10, 2)", [Debezium(schemas=False).insert(id=1, v=cents(-2658824))], **KEEPS_NULLS
+    )
     assert rows_after_setting(cluster, "decimal_mode", mode) == [(1, Decimal(expected))]
 
 
 def test_a_decimal_without_schemas_needs_a_scale(cluster, follow):
     follow(
-        "id int PRIMARY KEY, v numeric[]", [Debezium(schemas=False).insert(id=1, v=[cents(5)])], decimal_mode="precise"
+        "id int PRIMARY KEY, v numeric[]",
+        [Debezium(schemas=False).insert(id=1, v=[cents(5)])],
+        decimal_mode="precise",
+        **KEEPS_NULLS,
     )
     assert rows_after_setting(cluster, "decimal_mode", "precise, v=precise(2)") == [(1, [Decimal("0.05")])]
 
 
 def test_digits_that_are_not_base_64_need_no_declaration(cluster, follow):
-    follow("id int PRIMARY KEY, v numeric", [Debezium(schemas=False).insert(id=1, v="19.99")])
+    follow("id int PRIMARY KEY, v numeric", [Debezium(schemas=False).insert(id=1, v="19.99")], **KEEPS_NULLS)
     assert rows(cluster) == [(1, Decimal("19.99"))]
 
 
 @pytest.mark.parametrize("schemas", [False, True])
 def test_bytes_in_hex_without_a_schema_are_not_stored_as_others(cluster, follow, schemas):
     """Nor does a schema that calls them a string say more."""
-    follow("id int PRIMARY KEY, b bytea", [Debezium(schemas, b=TEXT).insert(id=1, b="deadbeef")])
+    follow("id int PRIMARY KEY, b bytea", [Debezium(schemas, b=TEXT).insert(id=1, b="deadbeef")], **KEEPS_NULLS)
     assert rows_after_setting(cluster, "binary_mode", "hex") == [(1, bytes.fromhex("deadbeef"))]
 
 
@@ -382,34 +403,24 @@ def test_a_large_array_that_an_update_omits_without_a_placeholder_keeps_its_valu
     """An update that really sets it to NULL is the same message. If `first` is unfit, the array was never stored."""
     topic, row = Debezium(schemas=False), {"id": 1, "n": 2, "embedding": truth}
     changes = [topic.insert(id=1, n=first, embedding=EMBEDDING), *[topic.update(id=1, n=2, embedding=None)] * 2]
-    follow("id int PRIMARY KEY, n int, embedding float8[]", changes)
+    follow("id int PRIMARY KEY, n int, embedding float8[]", changes, **KEEPS_NULLS)
     check_blocked(cluster, "REPLICA IDENTITY FULL")
     mock.send("t", [topic.event("u", row, row)])
     await_offsets(cluster, {"t/0": 3})
+    cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
     assert rows(cluster) == [(1, 2, truth)]
 
 
 def test_a_change_of_key_is_not_taken_for_an_insertion_when_it_is_decoded_again(cluster, follow):
     topic = Debezium(schemas=False)
     changes = [topic.at(1).insert(id=1, at=0, embedding=EMBEDDING), *topic.at(2).delete(id=1)]
-    follow("id int PRIMARY KEY, at timestamp, embedding float8[]", [*changes, topic.insert(id=2, at=0, embedding=None)])
+    follow(
+        "id int PRIMARY KEY, at timestamp, embedding float8[]",
+        [*changes, topic.insert(id=2, at=0, embedding=None)],
+        **KEEPS_NULLS,
+    )
     cluster.sql("ALTER TABLE t SET (time_unit = 'us')")
     check_blocked(cluster, "REPLICA IDENTITY FULL")
-
-
-def test_an_array_that_cannot_have_been_omitted_may_be_set_to_null(cluster, mock, follow):
-    """It is small, or was NULL already, or its type has a placeholder, or the log has its old value."""
-    topic, nulls = Debezium(schemas=False), {"floats": None, "ints": None, "note": "long" * 9000}
-    olds = [nulls | it for it in [{"floats": [0.5] * 20}, {}, {"ints": list(range(9000))}, {"floats": EMBEDDING}]]
-    follow(
-        "id int PRIMARY KEY, floats float8[], ints int[], note text",
-        [topic.insert(id=id, **old) for id, old in enumerate(olds)],
-        integer_arrays="ints",
-    )
-    mock.send("t", [topic.update(id=id, **nulls) for id in range(3)])
-    mock.send("t", [topic.event("u", {"id": 3} | olds[3], {"id": 3} | nulls)])
-    await_offsets(cluster, {"t/0": 7})
-    assert rows(cluster) == [(id, *nulls.values()) for id in range(4)]
 
 
 @pytest.mark.skipif("SEAMLINE_RELEASED" not in os.environ, reason="set SEAMLINE_RELEASED to the first release's binary")
@@ -422,8 +433,9 @@ def test_a_table_of_the_first_release_has_its_old_defaults_as_options(mock, laun
         cluster.kill()
     mock.send("t", [Debezium(schemas=False).insert(id=1, at=NOON_MS * 1000, n="1234", b="AP8=")])
     cluster.start()
+    patiently(cluster.await_ready, "v")
     await_offsets(cluster, {"t/0": 0})
-    assert cluster.sql("SELECT * FROM t") == [(1, NOON, 1234, b"\0\xff")]
+    assert rows_after_setting(cluster, "replace_null_with_default", "false") == [(1, NOON, 1234, b"\0\xff")]
     assert "time_unit = 'us'" in cluster.sql("SHOW CREATE TABLE t")[0][-1]
 
 

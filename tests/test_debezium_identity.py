@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Upstream, debezium, patiently, until
+from harness.debezium import KEEPS_NULLS
 from test_debezium import TOPIC, WITHOUT_SCHEMAS
 
 
@@ -16,7 +17,9 @@ def test_a_deletion_by_an_unlisted_zero_removes_no_other_row(stack, tansu, launc
     )
     tansu.create(TOPIC, 1)
     stack.enter_context(debezium.running(upstream, tansu, tmp_path, **WITHOUT_SCHEMAS))
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, m int) {tansu.source(TOPIC, format='debezium-json')}")
+    cluster.sql(
+        f"CREATE TABLE t (id int PRIMARY KEY, m int) {tansu.source(TOPIC, format='debezium-json', **KEEPS_NULLS)}"
+    )
     upstream.sql("DELETE FROM t WHERE id = 1")
     until(lambda: patiently(cluster.sql, "SELECT 1 FROM seamline.source_offsets WHERE last_offset >= 3"), "all is read")
     if not cluster.sql("SELECT reason FROM t_rejected"):

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import refused
-from harness.debezium import INT, OMITTED, TEXT, Debezium
+from harness.debezium import INT, KEEPS_NULLS, OMITTED, TEXT, Debezium
 from harness.kafka import Topic
 
 FLOATS = {"type": "array", "items": {"type": "double"}}
@@ -56,13 +56,13 @@ def test_changes_of_key_that_commit_in_one_millisecond_are_no_repeats(topic, lsn
     assert topic.rows() == [(id + 100, str(id)) for id in range(1, 31)]
 
 
-@pytest.mark.parametrize("loaded, is_rejected", [(LARGE, True), ([0.5], False)], ids=["large", "small"])
-def test_a_large_array_does_not_turn_null_by_a_change_of_key_before_an_attach(topic, loaded, is_rejected):
+@pytest.mark.parametrize("loaded", [LARGE, [0.5]], ids=["large", "small"])
+def test_a_large_array_does_not_turn_null_by_a_change_of_key_before_an_attach(topic, loaded):
     events = Debezium(a=FLOATS)
     topic.cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a float8[])", f"INSERT INTO t VALUES (1, ARRAY{loaded})")
     topic.queue(*events.at(1).delete(id=1, a=None), events.insert(id=2, a=None))
     topic.attach()
-    assert topic.cluster.sql("SELECT source_offset FROM t_rejected") == [(2,)] * is_rejected
+    assert topic.cluster.sql("SELECT source_offset FROM t_rejected") == [(2,)]
 
 
 @pytest.mark.parametrize("together", [False, True])
@@ -80,7 +80,7 @@ def test_without_schemas_the_deletion_of_key_zero_is_doubted_only_if_it_names_on
 ):
     """Debezium makes up the default `new`; or else the key, under an identity that uses a unique index on `state`."""
     events, kept = Debezium(schemas=False), list(enumerate(others, 1))
-    topic.follow("id int PRIMARY KEY, state text", **options)
+    topic.follow("id int PRIMARY KEY, state text", **options, **KEEPS_NULLS)
     rows = [events.at(1).insert(id=id, state=state) for id, state in [(0, "done"), *kept]]
     (topic.queue if together else topic.send)(*rows)
     topic.send(*events.at(2).delete(id=0, state="new"))
@@ -115,7 +115,7 @@ def test_a_repeated_deletion_blocks_nothing_though_a_later_commit_wrote_first(to
 )
 def test_without_schemas_a_made_up_default_does_not_hide_a_made_up_key(topic, rows, unlisted):
     events = Debezium(schemas=False)
-    topic.follow("id int PRIMARY KEY, x int, y int, m int")
+    topic.follow("id int PRIMARY KEY, x int, y int, m int", **KEEPS_NULLS)
     topic.send(*(events.at(1).insert(id=id, x=x, y=y, m=m) for id, (x, y, m) in enumerate(rows)))
     topic.send(*events.at(2).delete(id=0, x=11, y=11, m=7, **unlisted))
     with refused("22000", "USING INDEX"):

@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 from harness import refused
+from harness.debezium import KEEPS_NULLS
 from harness.kafka import await_offsets
 
 UNAVAILABLE = "__debezium_unavailable_value"
@@ -66,7 +67,7 @@ def test_upserts_and_change_events(cluster, mock):
     puts = [({"id": "a"}, {"v": 1}), (b"b", {"v": 2}), ("c", {"id": "c", "v": 3}), (None, {"id": "d", "v": 4})]
     mock.send("u", [*puts, ("a", None), ({"id": "b"}, {"v": 5}), ("never", None), (None, None)])
 
-    source = mock.source("d", format="debezium-json", time_unit="us", binary_mode="base64")
+    source = mock.source("d", format="debezium-json", time_unit="us", binary_mode="base64", **KEEPS_NULLS)
     cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {source}")
     events = [
         {"op": "r", "before": None, "after": {"id": 1}},
@@ -115,7 +116,7 @@ def test_upserts_and_change_events(cluster, mock):
 def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, expected, is_stored):
     """Whole, either way. The placeholder for a value that the log omits is never stored."""
     columns = "id int PRIMARY KEY, note text, n int, list text[], bytes bytea, numbers int[]"
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json')}")
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', **KEEPS_NULLS)}")
     update = {"op": "u", "before": before, "after": {"id": 1, "n": 2} | after}
     create = {"op": "c", "after": {"id": 1, "note": "long", "n": 1}}
     for last, messages in enumerate([[create], [update]]) if is_stored else [(1, [create, update])]:
@@ -130,7 +131,7 @@ def test_a_debezium_update_is_applied_or_rejected(cluster, mock, before, after, 
 
 def test_an_omitted_value_is_not_taken_from_a_before_that_debezium_made_up(cluster, mock):
     """If the log has only the old key, each other NOT NULL column has its default there, or an empty value."""
-    source = mock.source("t", format="debezium-json")
+    source = mock.source("t", format="debezium-json", **KEEPS_NULLS)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, note text, n int) {source}")
     mock.send("t", [{"op": "c", "after": {"id": id, "note": "long", "n": 1}} for id in (1, 2)])
     for id, made_up in (1, ""), (2, "its default"), (3, ""):
@@ -163,7 +164,9 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
     columns = (
         "id int PRIMARY KEY, ms timestamp, us timestamp, ns timestamp, list timestamp[], span interval, day timestamp"
     )
-    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', time_unit='us')}")
+    cluster.sql(
+        f"CREATE TABLE t ({columns}) {mock.source('t', format='debezium-json', time_unit='us, span=us', **KEEPS_NULLS)}"
+    )
     named = lambda name: {"type": "int64", "name": f"io.debezium.time.{name}"}  # noqa: E731
     types = {"ms": named("Timestamp"), "us": named("MicroTimestamp"), "ns": named("NanoTimestamp")}
     types |= {"list": {"type": "array", "items": named("Timestamp")}, "span": named("MicroDuration")}
@@ -190,7 +193,7 @@ def test_debeziums_times_are_read_in_the_units_that_it_names(cluster, mock):
 
 def test_an_update_that_omits_a_value_is_rejected_though_its_rows_deletion_has_not_committed(cluster, mock):
     """The padding ends a batch between the two. Its neighbours, which share half of its key, take their updates."""
-    source = mock.source("t", format="debezium-json")
+    source = mock.source("t", format="debezium-json", **KEEPS_NULLS)
     cluster.sql(f"CREATE TABLE t (a text, b int, note text, n int, PRIMARY KEY (b, a)) {source}")
     mock.send("t", [{"op": "c", "after": {"a": a, "b": b, "note": a}} for a in "xy" for b in range(10)])
     await_offsets(cluster, {"t/0": 19})

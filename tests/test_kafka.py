@@ -11,7 +11,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import in_background, known_issue, outcome, patiently, refused, shows_bug, until
-from harness.debezium import Debezium
+from harness.debezium import KEEPS_NULLS, Debezium
 from harness.kafka import Front, Tansu, await_offsets, await_state, offsets
 from harness.keys import Keys
 from harness.relay import Relay
@@ -110,7 +110,7 @@ def test_a_batch_with_a_damaged_offset_loses_no_message(cluster, tmp_path):
 def test_a_large_array_survives_a_restart_within_a_change_of_key_without_headers(cluster, mock):
     """The new key's message is then just that of an insertion with NULL."""
     topic = Debezium(schemas=False)
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, embedding float8[]) {mock.source('t', format='debezium-json')}")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, embedding float8[]) {mock.source('t', format='debezium-json', **KEEPS_NULLS)}")
     mock.send("t", [topic.at(1).insert(id=1, embedding=[n / 7 for n in range(1536)])])
     mock.send("t", [topic.at(2).insert(id=2, embedding=None)], partition=1)
     await_offsets(cluster, {"t/0": 0, "t/1": 0})

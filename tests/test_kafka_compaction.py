@@ -10,7 +10,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness import known_issue, patiently, refused, shows_bug, until
-from harness.debezium import INT, NOON, NOON_MS, OMITTED, TEXT, Debezium
+from harness.debezium import INT, KEEPS_NULLS, NOON_MS, OMITTED, TEXT, Debezium
 from harness.kafka import Tansu, await_offsets, await_state, first_release, mend_markers
 from harness.relay import Relay
 
@@ -220,24 +220,23 @@ def test_a_table_of_the_first_release_stops_at_a_gap(topic, launch, monkeypatch)
 
 
 def changes(format):
-    events = Debezium(body=TEXT, n=INT, floats={"type": "array", "items": {"type": "double"}})
+    events = Debezium(body=TEXT, n=INT)
     return events.update if format == "debezium-json" else lambda **row: ({"id": row["id"]}, row | {"__op": "u"})
 
 
 @pytest.mark.parametrize("format, partitioning", [("debezium-json", "any"), ("upsert-json", "fixed"), ("json", "any")])
-@pytest.mark.parametrize("column", ["body", "floats"])
-def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format, partitioning, column):
+def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format, partitioning):
     """Row 2 has been whole since the gap, and the update of row 3 is too new to have displaced anything."""
-    old, new, omitted = ("old", "new", OMITTED) if column == "body" else ([0.5], [0.25] * 500, None)
-    update, source = changes(format), topic.source("t", format=format, key_partitioning=partitioning)
+    old, new, omitted = "old", "new", OMITTED
+    update, source = changes(format), topic.source("t", format=format, key_partitioning=partitioning, **KEEPS_NULLS)
 
     def row(id, n, value):
-        return update(id=id, n=n, **{column: value})
+        return update(id=id, n=n, body=value)
 
     topic.create()
     topic.send_each(row(1, 1, old), row(3, 1, old))
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text, floats float8[]) {source}")
-    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, n, {column} FROM t")
+    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text) {source}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, n, body FROM t")
     cluster.kill()
     topic.send_each(row(1, 2, new), row(1, 3, omitted), row(2, 1, old), row(2, 2, omitted))
     topic.remove(2)
@@ -250,26 +249,7 @@ def test_an_omitted_value_is_not_taken_from_before_a_gap(topic, cluster, format,
         cluster.sql("SELECT * FROM t")
     topic.send_each(row(1, 3, new))
     await_offsets(cluster, {"t/0": 7})
-    kept = omitted and old
-    assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, kept), (3, 2, kept)]
-
-
-@pytest.mark.parametrize("stored", [None, ["10.0.0.1"]])
-def test_a_null_array_of_text_behind_a_gap_does_not_block_an_attached_table(topic, cluster, stored):
-    """Unless the row has an array, which may have grown in the gap."""
-    events, source = Debezium(n=INT, tags={"type": "array", "items": TEXT}), topic.source("t", format="debezium-json")
-    topic.create()
-    topic.send_each(events.at(1).insert(id=1, n=1, tags=stored))
-    topic.send_each(*(events.at(n).update(id=1, n=n, tags=None) for n in (2, 3)))
-    topic.remove(1)
-    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, tags text[])")
-    cluster.sql(f"ALTER TABLE t SET {source.removeprefix('WITH ')}")
-    await_offsets(cluster, {"t/0": 2})
-    if stored:
-        with refused("22000", "behind a gap"):
-            cluster.sql("SELECT * FROM t")
-    else:
-        assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
+    assert cluster.sql("SELECT * FROM v ORDER BY id") == [(1, 3, new), (2, 2, old), (3, 2, old)]
 
 
 @pytest.mark.parametrize("stored", [None, ["10.0.0.1"]])
@@ -288,23 +268,10 @@ def test_a_null_array_behind_a_gap_that_an_attached_table_has_missed_needs_its_t
     cluster.start()
     await_offsets(cluster, {"t/0": 2})
     if not declared:
-        with refused("22000", "behind a gap"):
+        with refused("22000", "text_arrays"):
             cluster.sql("SELECT * FROM t")
         cluster.sql("ALTER TABLE t SET (text_arrays = 'tags')")
     assert cluster.sql("SELECT * FROM t") == [(1, 3, None)]
-
-
-def test_a_null_array_behind_a_gap_from_before_the_table_is_null_when_its_reject_is_decoded_again(topic, cluster):
-    events = Debezium(schemas=False)
-    topic.create()
-    topic.send_each(events.at(1).insert(id=1, at=NOON_MS, a=None), events.at(2).update(id=1, at=NOON_MS, a=None))
-    topic.remove(0)
-    source = topic.source("t", format="debezium-json")
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp, a text[]) {source}")
-    with refused("22000", "time_unit"):
-        cluster.sql("SELECT * FROM t")
-    cluster.sql("ALTER TABLE t SET (time_unit = 'ms')")
-    assert cluster.sql("SELECT * FROM t") == [(1, NOON, None)]
 
 
 @pytest.mark.parametrize("id, type", [(1, "text[]"), (1, "jsonb"), (2, "text[]")])
@@ -325,7 +292,6 @@ def test_an_array_whose_first_large_value_lies_in_a_gap_does_not_turn_null(topic
     assert cluster.sql("SELECT a FROM t") == [(None,)] * id
 
 
-@known_issue("an array whose only large value was compacted away before its table was created looks like a NULL")
 def test_an_array_whose_only_large_value_no_table_could_read_does_not_turn_null(topic, cluster):
     events = Debezium(a={"type": "array", "items": TEXT})
     topic.create()
@@ -333,8 +299,7 @@ def test_an_array_whose_only_large_value_no_table_could_read_does_not_turn_null(
     topic.remove(0)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, a text[]) {topic.source('t', format='debezium-json')}")
     await_offsets(cluster, {"t/0": 1})
-    with shows_bug():
-        assert cluster.sql("SELECT reason FROM t_rejected")
+    assert cluster.sql("SELECT reason FROM t_rejected")
 
 
 def test_a_transactions_marker_is_no_gap(stack, cluster, mock):
@@ -372,7 +337,6 @@ def test_another_producer_of_events_may_leave_out_an_array_that_is_null(topic, c
     assert cluster.sql("SELECT * FROM t") == [(1, None)]
 
 
-@known_issue("a table counts as following only from its first event, so one that comes in an outage is taken for old")
 def test_an_array_that_debezium_leaves_out_is_rejected_in_a_first_event_that_comes_in_an_outage(topic, cluster):
     topic.create()
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, ds int[]) {topic.source('t', format='debezium-json')}")
@@ -380,8 +344,7 @@ def test_an_array_that_debezium_leaves_out_is_rejected_in_a_first_event_that_com
     topic.send_each(Debezium().at(1, int(1000 * time.time()) + 1 - NOON_MS).insert(id=1))
     cluster.start()
     await_offsets(cluster, {"t/0": 0})
-    with shows_bug():
-        assert cluster.value("SELECT count(*) FROM t_rejected") == 1
+    assert cluster.value("SELECT count(*) FROM t_rejected") == 1
 
 
 def test_an_array_that_debezium_leaves_out_is_rejected_whatever_restarts_the_reader(topic, cluster):
@@ -400,6 +363,6 @@ def test_an_array_that_debezium_leaves_out_is_rejected_whatever_restarts_the_rea
     insert(3)
     cluster.start()
     await_offsets(cluster, {"t/0": 2})
-    assert cluster.value("SELECT count(*) FROM t_rejected") == 2
+    assert cluster.value("SELECT count(*) FROM t_rejected") == 3
     cluster.sql("ALTER TABLE t SET (ignored_columns = 'ds')")
     assert cluster.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]

@@ -7,7 +7,9 @@ from datetime import datetime, timedelta
 import pytest
 
 from harness import in_background, patiently, refused
+from harness.debezium import KEEPS_NULLS
 from harness.kafka import await_offsets, await_state, first_release
+from harness.releases import release_of_format_30
 
 OMITTED = "__debezium_unavailable_value"
 
@@ -84,7 +86,7 @@ def test_a_reject_without_a_known_key_outlasts_all_later_rows(cluster, mock):
 
 @pytest.mark.parametrize("on_error", ["block", "skip"])
 def test_an_omitted_value_is_not_taken_from_a_row_whose_last_update_was_rejected(cluster, mock, on_error):
-    source = mock.source("t", format="debezium-json", on_error=on_error)
+    source = mock.source("t", format="debezium-json", on_error=on_error, **KEEPS_NULLS)
     cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, list text[], n int) {source}")
     first, unfit = {"id": 1, "list": ["old"], "n": 1}, {"id": 1, "list": ["new"], "n": 2**40}
     mock.send("t", [{"op": "c", "after": first}, {"op": "u", "before": first, "after": unfit}])
@@ -164,8 +166,9 @@ def test_a_table_with_more_rejects_than_fit_in_memory_stops_until_they_are_mende
     assert cluster.value("SELECT count(*) FROM t") == 200_000
 
 
+@pytest.mark.parametrize("was_upgraded", [False, True])
 @pytest.mark.parametrize("key, format", [("PRIMARY KEY", "upsert-json"), ("", "json")])
-def test_only_the_rejects_since_its_upgrade_block_a_table_of_the_first_release(launch, mock, monkeypatch, key, format):
+def test_the_rejects_of_the_first_release_block_reads(launch, mock, monkeypatch, key, format, was_upgraded):
     """Its topic was trimmed before it was created, which that release allowed."""
     for id in range(2):
         mock.send("t", [{"id": id}])
@@ -175,22 +178,38 @@ def test_only_the_rejects_since_its_upgrade_block_a_table_of_the_first_release(l
         cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(id) FROM t")
         mock.send("t", [{"id": 10, "at": 1}])
         await_offsets(cluster, {"t/0": 2})
-    mock.send("t", [{"id": 100}])
+    if was_upgraded:
+        with release_of_format_30():
+            cluster.start()
+            assert patiently(cluster.value, "SELECT sum(id) FROM t") == 1
+            cluster.kill()
+    mock.send("t", [{"id": 100}, {"id": 1000, "at": 1}])
     cluster.start()
-    await_offsets(cluster, {"t/0": 3})
-    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
-    mock.send("t", [{"id": 1000, "at": 1}])
     await_offsets(cluster, {"t/0": 4})
-    assert_blocked(cluster, "t")
     cluster.sql("DELETE FROM t_rejected WHERE source_offset = 4")
-    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
+    assert_blocked(cluster, "t")
     definition = cluster.value("SHOW CREATE TABLE t")
     assert "key_partitioning" not in definition and "on_error" not in definition
-    cluster.sql("ALTER TABLE t SET (on_error = 'block')")
-    assert_blocked(cluster, "t")
+    cluster.sql("ALTER TABLE t SET (on_error = 'skip')")
+    assert (cluster.value("SELECT sum(id) FROM t"), rejected(cluster)) == (101, [2])
+    cluster.sql("ALTER TABLE t RESET (on_error)")
     cluster.sql("ALTER TABLE t SET (time_unit = 's', history = 'partial')", "REFRESH TABLE t")
     cluster.await_ready("v")
     assert cluster.value("SELECT * FROM v") == 1111
+
+
+def test_a_whole_row_clears_a_reject_of_the_first_release_and_no_option_applies_one(launch, mock, monkeypatch):
+    """That release didn't note that the second message had superseded the first."""
+    with first_release(launch, monkeypatch) as cluster:
+        cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, at timestamp) {mock.source('t')}")
+        mock.send("t", [{"id": 1, "at": 1}, {"id": 1, "at": str(at(2))}, {"id": 2, "at": 3}])
+        await_offsets(cluster, {"t/0": 2})
+    mock.send("t", [{"id": 2, "at": str(at(4))}])
+    cluster.start()
+    await_offsets(cluster, {"t/0": 3})
+    cluster.sql("ALTER TABLE t SET (time_unit = 's')")
+    assert rejected(cluster) == [0]
+    assert cluster.sql("DELETE FROM t_rejected", "SELECT * FROM t ORDER BY id") == [(1, at(2)), (2, at(4))]
 
 
 def test_a_key_of_a_table_of_the_first_release_may_move_between_partitions(launch, mock, monkeypatch):

@@ -178,6 +178,11 @@ def check_sources(cluster, world):
         with cluster.connect() as connection:
             return outcome(connection, query).rows or []
 
+    if "on_error" not in cluster.value("SHOW CREATE TABLE from_kafka"):
+        # The first release had no such option, and served a table beside its rejects.
+        with refused("22000", "from_kafka_rejected"):
+            cluster.sql("SELECT n FROM from_kafka")
+        cluster.sql("DELETE FROM from_kafka_rejected")
     until(lambda: (b"3",) in rows("SELECT n FROM from_kafka"), "the new message is read")
     assert cluster.sql("SELECT n FROM from_kafka ORDER BY n") == [(1,), (2,), (3,)]
     until(

@@ -14,6 +14,8 @@ from .processes import spawn
 from .waiting import until
 
 OMITTED = "__debezium_unavailable_value"
+#: The option that messages without schemas need: Kafka Connect sends no default for NULL.
+KEEPS_NULLS = {"replace_null_with_default": "false"}
 NOON, NOON_MS = datetime(2026, 5, 1, 12), 1_777_636_800_000
 
 INT, TEXT, BOOLEAN = {"type": "int32"}, {"type": "string"}, {"type": "boolean"}

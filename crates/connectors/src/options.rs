@@ -142,8 +142,6 @@ impl Options {
             types: Default::default(),
             attached: None,
             late_stamps: None,
-            has_old_rejects: false,
-            has_checked_columns: true,
         })
     }
 }

@@ -10,9 +10,6 @@ use crate::{RelationId, Result, SqlState};
 
 const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
 
-/// How the reasons of new rejects begin, in a list that may also have [old ones](Source::has_old_rejects).
-pub const SINCE_UPGRADE: &str = "since the upgrade: ";
-
 /// Where a table's rows come from, if not from clients.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
@@ -40,21 +37,25 @@ pub struct Source {
     /// The id of its [stamps](crate::catalog::Relation::stamps), if an upgrade has added them.
     #[serde(default)]
     pub late_stamps: Option<RelationId>,
-    /// Whether it is from a release in which its rejects blocked no reads. Then only those with [`SINCE_UPGRADE`] block any.
-    #[serde(default)]
-    pub has_old_rejects: bool,
     /// Those of its topic. None for a database, and until a catalog from before they were kept has been migrated.
     #[serde(default)]
     pub unread_fields: Option<UnreadFields>,
-    /// Whether those also cover the columns that were added before they were kept.
-    #[serde(default)]
-    pub has_checked_columns: bool,
 }
 
 impl Source {
     /// One of its [`options`](Self::options), if it was given.
     pub fn option(&self, name: &str) -> Option<&str> {
         self.options.iter().find(|(option, _)| option == name).map(|(_, value)| &**value)
+    }
+
+    /// The items of an option that is a list.
+    pub fn list(&self, name: &str) -> impl Iterator<Item = &str> + use<'_> {
+        self.option(name).unwrap_or_default().split_terminator(',').map(str::trim)
+    }
+
+    /// The items `column=value` of such an option.
+    pub fn pairs(&self, name: &str) -> impl Iterator<Item = (&str, &str)> + use<'_> {
+        self.list(name).filter_map(|it| it.rsplit_once('=')).map(|(column, value)| (column.trim(), value.trim()))
     }
 }
 

@@ -53,6 +53,13 @@ impl UnreadFields {
         is_news
     }
 
+    /// Has reads of the column with this name and index fail, as its older values may be missing or false for another reason.
+    pub fn withhold(&mut self, name: &str, column: usize) {
+        if !name.is_empty() {
+            self.0.entry(folded(name)).and_modify(|first| *first = column.min(*first)).or_insert(column);
+        }
+    }
+
     /// Adds all of `other`, which were found when the table had so many `columns`. Returns whether any is news.
     pub fn extend(&mut self, other: &Self, columns: usize) -> bool {
         other.0.iter().filter(|&(field, &column)| self.insert(field, column, columns)).count() > 0

@@ -1,7 +1,7 @@
 //! From messages to a batch. Each message ends as a change to the table, as nothing if it says nothing, or as a reject;
 //! and its offset is in the same batch whichever it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::format::{Effect, Expectation, Findings, History, Interpreter, NullArrays, Reason, UsedSchema};
+use super::format::{Effect, Expectation, Findings, History, Interpreter, Reason, UsedSchema};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
 use super::reject::Reject;
@@ -45,6 +45,8 @@ pub struct Decoded {
     pub expectations: BTreeMap<usize, Expectation>,
     /// Those of its rows' messages that the catalog may lack.
     pub unread_fields: UnreadFields,
+    /// The columns for which some message had a value that may be false.
+    pub doubted: BTreeSet<usize>,
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
     pub awaits_new_key: bool,
     pub repeats_deletion: bool,
@@ -56,7 +58,6 @@ pub struct Decoder {
     rows: Rows,
     origins: Vec<Origin>,
     /// By row.
-    null_arrays: BTreeMap<usize, NullArrays>,
     expectations: BTreeMap<usize, Expectation>,
     /// Whether the table is to be emptied before these rows.
     truncates: bool,
@@ -69,6 +70,7 @@ pub struct Decoder {
     rejected: Vec<(Origin, Reason)>,
     /// With the number of the message that has them.
     unread_fields: Vec<(usize, UnreadFields)>,
+    doubted: BTreeSet<usize>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
     numeric_columns: Vec<usize>,
@@ -91,7 +93,7 @@ impl Decoder {
                 history,
                 target.relation.merges_partitions(),
             )?,
-            null_arrays: BTreeMap::new(),
+            doubted: BTreeSet::new(),
             expectations: BTreeMap::new(),
             truncates: false,
             ignores_truncations: false,
@@ -137,17 +139,15 @@ impl Decoder {
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
-        let Findings { lsn, expectation, unread_fields } = findings;
+        let Findings { lsn, expectation, unread_fields, doubted } = findings;
+        self.doubted.extend(doubted);
         let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
             self.unread_fields.extend((!unread_fields.is_empty()).then_some((origin.number, unread_fields)));
             self.expectations.extend(expectation.map(|it| (self.rows.len() - 1, it)));
         }
         match effect {
-            Ok(Effect::Rows(null_arrays)) => {
-                if !null_arrays.columns.is_empty() {
-                    self.null_arrays.insert(self.rows.len() - 1, null_arrays);
-                }
+            Ok(Effect::Rows) => {
                 self.expanded_bytes += expanded_bytes(&self.rows, &self.numeric_columns, before);
                 self.origins.resize(self.rows.len(), origin);
             }
@@ -205,16 +205,10 @@ impl Decoder {
         let dependent = |&row: &usize| Dependent {
             reject: reject(&self.origins[kept[row]], Reason::new()),
             omitted: Vec::new(),
-            null_arrays: NullArrays::default(),
             has_separate_deletion: first_row(kept[row]) == kept[row],
         };
         for &(row, column) in &replay.unchanged {
             incomplete.entry(row).or_insert_with_key(dependent).omitted.push(column);
-        }
-        for (row, null_arrays) in take(&mut self.null_arrays) {
-            if let Ok(row) = kept.binary_search(&row) {
-                incomplete.entry(row).or_insert_with_key(dependent).null_arrays = null_arrays;
-            }
         }
         let mut rejected = take(&mut self.rejected);
         for (&row, &(column, reason)) in &faulty {
@@ -242,6 +236,7 @@ impl Decoder {
             incomplete,
             expectations,
             unread_fields,
+            doubted: take(&mut self.doubted),
             awaits_new_key,
             repeats_deletion,
             schemas: self.interpreter.take_used_schemas(),
@@ -276,7 +271,6 @@ impl Decoder {
     fn clear(&mut self) {
         self.rows.clear();
         self.origins.clear();
-        self.null_arrays.clear();
         self.expectations.clear();
         self.interpreter.end_batch();
         (self.raw, self.messages, self.expanded_bytes, self.repeats_deletion) = Default::default();

@@ -20,13 +20,13 @@ use crate::vault::Vault;
 pub const CONNECTOR: &str = "kafka";
 
 /// For any array, as its elements may have another type upstream than here.
-const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debezium may send null, which can't be told from \
-    a real NULL; give the table upstream REPLICA IDENTITY FULL, and this one replica_identity = 'full'";
+const ARRAY_ADVICE: &str = "for a large array that an update leaves alone, Debezium may send null, so a message with a \
+    null array will be rejected; give the table upstream REPLICA IDENTITY FULL, and this one replica_identity = 'full'";
 
 /// The options that decide what the table's offsets mean, and which worker has each.
 const FIXED: [&str; 2] = ["topic", "key_partitioning"];
 /// How the names of the options begin that have no bearing on how a message is decoded.
-const NOT_OF_DECODING: [&str; 10] = [
+const NOT_OF_DECODING: [&str; 9] = [
     "brokers",
     "group_id",
     "security_protocol",
@@ -36,7 +36,6 @@ const NOT_OF_DECODING: [&str; 10] = [
     "history",
     "topic_identity",
     "on_error",
-    PARTIAL_COLUMNS,
 ];
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
@@ -109,10 +108,17 @@ pub async fn alter(
         opened => Some(opened?),
     };
     let sets_history = changes.iter().any(|(name, _)| name == "history");
-    let sets_on_error = changes.iter().any(|(name, value)| name == "on_error" && value.is_some());
     let sets_registry = changes.iter().any(|(name, _)| name == "schema_registry");
     let sets_start = changes.iter().any(|(name, _)| name == "start_at");
-    let sets_decoding = changes.iter().any(|(name, _)| !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)));
+    // A message may lack an array that is among the partial columns.
+    let is_array =
+        |name: &str| table.position(name.trim()).is_some_and(|at| Type::of(&table.columns[at]).element().is_some());
+    let sets_decoding = changes.iter().any(|(name, value)| match &**name {
+        PARTIAL_COLUMNS => {
+            value.as_ref().map(|it| &*it.0).or(old.option(name)).unwrap_or_default().split(',').any(is_array)
+        }
+        _ => !NOT_OF_DECODING.iter().any(|it| name.starts_with(it)),
+    });
 
     let mut options =
         Options::changed(&old, before.iter().flat_map(Settings::secrets), changes, |name| FIXED.contains(&name))?;
@@ -121,8 +127,6 @@ pub async fn alter(
     let mut new = Box::new(Source { options: options.into_shown(), ..*old.clone() });
     let altered = Relation { source: Some(new.clone()), ..Relation::clone(table) };
     check(&altered, &settings)?;
-    // Who asks for that means the rejects from before an upgrade too.
-    new.has_old_rejects &= !(sets_on_error && altered.has_option("on_error", "block"));
     let before = before.unwrap_or_else(|| settings.clone());
     settings.revision = if sets_decoding { rand::random() } else { before.revision };
     settings.registry_revision = if sets_registry { rand::random() } else { before.registry_revision };
@@ -218,8 +222,10 @@ fn check(table: &Relation, settings: &Settings) -> Result<()> {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
+    } else if settings.format != Format::Debezium && table.source.iter().any(|it| it.option("truncated_at").is_some()) {
+        return Err(invalid("the option \"truncated_at\" needs one of Debezium's formats; remove it"));
     }
-    Declarations::of(table).map(drop)
+    Declarations::check(table)
 }
 
 fn check_untrimmed(settings: &Settings, remedy: &str) -> Result<()> {

@@ -69,8 +69,6 @@ pub struct Message<'a> {
     pub mark: Mark,
     /// The end of the last [gap](super::gaps) in its partition, if that may have had an earlier message of its key.
     pub gap: Option<u64>,
-    /// Whether that gap's messages were sent while the table was following the topic.
-    pub follows_missed: bool,
     /// Whether it was sent before its topic was attached. The table's rows may then be newer.
     pub is_backlog: bool,
 }

@@ -11,7 +11,6 @@
 //! may have left a row out of date. It [`stop`]s if messages were removed before it read them ([`progress`]), or if it finds
 //! another topic or another history under its offsets ([`history_token`]).
 
-mod added_columns;
 mod audit;
 mod brokers;
 mod consumer;
@@ -47,6 +46,7 @@ mod stop;
 mod tests;
 mod thread;
 mod tombstones;
+mod upgrade;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::session::run;

@@ -1,13 +1,12 @@
 //! Updates that omit a large value, as Debezium's do when PostgreSQL's log has.
 //!
-//! Such a row takes the value from the one that it replaces, and is rejected if there is none. For most types of arrays Debezium
-//! has no placeholder, and sends null. That is taken for NULL only if the replaced row's array can't have been large.
+//! Such a row takes the value from the one that it replaces, and is rejected if there is none.
 //!
 //! A batch may end between the halves of a change of key. The row that it has [`Deleted`] then stays in memory for the next one.
 
 use std::collections::{BTreeMap, HashMap};
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::take;
 use arrow::row::Rows;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,9 +18,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Put, Replay};
 use seamline_sql::Type;
 
-use super::format::{
-    Expectation, NullArrays, Reason, VALUE_HEADER_BYTES, may_be_toasted, null_array, omission, undeclared_null_array,
-};
+use super::format::{Expectation, Reason, omission};
 use super::holders::{has_values, name_another_row};
 use super::reject::Reject;
 use super::row_key::{RowKey, row_keys};
@@ -36,21 +33,12 @@ pub struct Dependent {
     pub reject: Reject,
     /// The columns whose values it omits.
     pub omitted: Vec<usize>,
-    pub null_arrays: NullArrays,
     /// Whether the deletion is a message of its own, which stands even if this one is rejected.
     pub has_separate_deletion: bool,
 }
 
 /// A batch's dependent rows, by their indices.
 pub type Incomplete = BTreeMap<usize, Dependent>;
-
-/// About how many bytes a value takes upstream. NULL takes none.
-#[derive(Clone, Copy)]
-struct Size {
-    bytes: usize,
-    /// Whether it is JSON that no array upstream can have given.
-    is_document: bool,
-}
 
 /// A row, as one array of one value for each column.
 type Values = Vec<ArrayRef>;
@@ -70,10 +58,8 @@ pub struct Replaced<'a> {
     types: Vec<Type>,
     replay: &'a Replay,
     keys: &'a Rows,
-    /// None for a key that has no row.
-    rows: HashMap<RowKey, Option<Vec<Size>>>,
-    /// What the last deletion has removed.
-    last_deleted: Option<Vec<Size>>,
+    /// Whether each key has a row.
+    rows: HashMap<RowKey, bool>,
     /// Whether the first row repeats the deletion of a [`Deleted::Unknown`].
     pub is_first_unknown: bool,
     expectations: &'a BTreeMap<usize, Expectation>,
@@ -99,7 +85,6 @@ impl<'a> Replaced<'a> {
             replay,
             keys,
             rows: HashMap::new(),
-            last_deleted: None,
             is_first_unknown: false,
             expectations,
             made_up: Vec::new(),
@@ -121,17 +106,16 @@ impl<'a> Replaced<'a> {
                 self.values.insert(self.key(row - 1).into(), None);
             }
         }
-        let deletions =
-            incomplete.iter().flat_map(|(&row, it)| row - 1 - usize::from(it.null_arrays.may_be_repeated)..row);
+        let deletions = incomplete.keys().map(|row| row - 1);
         let wanted = deletions.chain(self.expectations.keys().copied()).chain(last);
-        let wanted = wanted.filter(|&row| self.rows.insert(self.keys.row(row).data().into(), None).is_none());
+        let wanted = wanted.filter(|&row| self.rows.insert(self.keys.row(row).data().into(), false).is_none());
         let wanted = Vec::from_iter(wanted.map(|row| row as u32));
         let chunks = wanted.chunks(if self.table.key().len() == 1 { KEYS_PER_READ } else { 1 });
         let reads = Vec::from_iter(chunks.map(|rows| self.read(snapshot, rows.to_vec().into())));
         let stored: Vec<_> = stream::iter(reads).buffer_unordered(CONCURRENT_READS).try_concat().await?;
-        for (key, sizes, values) in stored {
+        for (key, values) in stored {
             self.values.extend(values.map(|values| (key.clone(), Some(values))));
-            self.rows.insert(key, Some(sizes));
+            self.rows.insert(key, true);
         }
         self.find_made_up(snapshot).await
     }
@@ -157,7 +141,7 @@ impl<'a> Replaced<'a> {
     pub fn restore(&mut self, deleted: &Deleted) -> Option<Put> {
         self.is_first_unknown = matches!(deleted, Deleted::Unknown);
         let Deleted::Row(values) = deleted else { return None };
-        self.rows.insert(self.key(0).into(), Some(sizes(&self.types, values, 0)));
+        self.rows.insert(self.key(0).into(), true);
         self.values.insert(self.key(0).into(), Some(values.clone()));
         Some(Put::new(self.replay.put.table, batch_of(values.clone(), 1)))
     }
@@ -165,18 +149,14 @@ impl<'a> Replaced<'a> {
     /// What the batch's last row is about to remove, if it awaits a new key.
     pub fn deleted_by(&self, row: usize) -> Deleted {
         match (self.rows.get(self.key(row)), self.values.get(self.key(row))) {
-            (Some(None), _) => Deleted::Nothing,
+            (Some(false), _) => Deleted::Nothing,
             (Some(_), Some(Some(values))) => Deleted::Row(values.clone()),
             _ => Deleted::Unknown,
         }
     }
 
     /// The stored rows that have the keys of these rows of the batch.
-    async fn read(
-        &self,
-        snapshot: &dyn Snapshot,
-        rows: UInt32Array,
-    ) -> Result<Vec<(RowKey, Vec<Size>, Option<Values>)>> {
+    async fn read(&self, snapshot: &dyn Snapshot, rows: UInt32Array) -> Result<Vec<(RowKey, Option<Values>)>> {
         let (put, key) = (&self.replay.put, self.table.key());
         let pin = |&column: &usize| {
             Ok(Pin { column, values: batch_of(vec![take(put.rows.column(column), &rows, None)?], rows.len()) })
@@ -189,7 +169,7 @@ impl<'a> Replaced<'a> {
             let wanted = keys.iter().enumerate().filter(|(_, key)| self.rows.contains_key(key.data()));
             for (row, key) in wanted {
                 let values = self.values.contains_key(key.data()).then(|| values(batch.columns(), row));
-                found.push((key.data().into(), sizes(&self.types, batch.columns(), row), values));
+                found.push((key.data().into(), values));
             }
         }
         Ok(found)
@@ -199,10 +179,7 @@ impl<'a> Replaced<'a> {
     pub fn write(&mut self, row: usize) {
         let columns = self.replay.put.rows.columns();
         if let Some(current) = self.rows.get_mut(self.key(row)) {
-            match self.replay.put.deletes.get(row) {
-                Some(true) => self.last_deleted = current.take(),
-                _ => *current = Some(sizes(&self.types, columns, row)),
-            }
+            *current = self.replay.put.deletes.get(row) != Some(&true);
         }
         if let Some(current) = self.values.get_mut(self.key(row)) {
             *current = Some(values(columns, row));
@@ -212,10 +189,10 @@ impl<'a> Replaced<'a> {
     /// The reason to doubt the table, if what is stored under a row's key is not what that row expects.
     pub fn surprise(&self, row: usize) -> Option<Reason> {
         let (expectation, key) = (self.expectations.get(&row)?, self.keys.row(row).data());
-        let is_met = match (expectation, &self.rows[key]) {
-            (Expectation::NoRow, stored) => stored.is_none(),
-            (Expectation::Row { may_be_absent, .. }, None) => *may_be_absent,
-            (Expectation::Row { values, .. }, Some(_)) => {
+        let is_met = match (expectation, self.rows[key]) {
+            (Expectation::NoRow, has_row) => !has_row,
+            (Expectation::Row { may_be_absent, .. }, false) => *may_be_absent,
+            (Expectation::Row { values, .. }, true) => {
                 let stored = self.values[key].as_ref()?;
                 let known = Vec::from_iter(values.iter().filter(|(column, _)| stored[*column].is_valid(0)).cloned());
                 self.made_up.contains(&row) || has_values(&self.types, &known)(stored, 0)
@@ -226,44 +203,17 @@ impl<'a> Replaced<'a> {
 
     /// Why a dependent row is rejected if the one that it replaces can't be had.
     pub fn unknown(&self, dependent: &Dependent) -> Reason {
-        match dependent.omitted.first() {
-            Some(&column) => omission(&self.table.columns[column].name),
-            None => null_array(&self.table.columns[dependent.null_arrays.columns[0]].name),
-        }
-    }
-
-    /// The reason to doubt a dependent row, if one of its null arrays may have been large in the row that it replaces.
-    /// That isn't the stored one if the message `is_behind_gap`.
-    pub fn doubt(&self, row: usize, dependent: &Dependent, is_behind_gap: bool) -> Option<Reason> {
-        let nulls @ NullArrays { columns, unless_large, .. } = &dependent.null_arrays;
-        let may_be_omitted = |old: &[Size], column: usize| {
-            let is_document = old[column].is_document && !nulls.has_schema && unless_large.contains(&column);
-            !is_document && may_be_toasted(old[column].bytes, old.iter().map(|it| it.bytes), nulls.unmatched_bytes)
-        };
-        // If the new key has no row, the table may not have had the change after all.
-        let under_old_key = self.last_deleted.as_ref().filter(|_| nulls.may_be_repeated);
-        let (large, unknown) = match self.rows[self.key(row - 1)].as_ref().or(under_old_key) {
-            Some(old) => (
-                columns.iter().copied().find(|&it| may_be_omitted(old, it)),
-                columns.iter().copied().find(|it| is_behind_gap && (old[*it].bytes > 0 || !unless_large.contains(it))),
-            ),
-            None => (None, nulls.once_large.filter(|_| is_behind_gap || nulls.replaces_row)),
-        };
-        let column = large.or(unknown.filter(|_| nulls.is_from_debezium && !nulls.has_before))?;
-        let reason = if nulls.is_from_debezium { null_array } else { undeclared_null_array };
-        Some(reason(&self.table.columns[column].name))
+        omission(&self.table.columns[dependent.omitted[0]].name)
     }
 
     /// Takes note of a dependent row and the deletion before it, unless a value that it omits can't be had.
     pub fn replace(&mut self, row: usize, dependent: &Dependent) -> Result<(), Reason> {
-        let old = &self.rows[self.keys.row(row - 1).data()];
-        let mut new = sizes(&self.types, self.replay.put.rows.columns(), row);
-        for &column in &dependent.omitted {
-            new[column] = old.as_ref().ok_or_else(|| omission(&self.table.columns[column].name))?[column];
+        if !self.rows[self.key(row - 1)] {
+            return Err(self.unknown(dependent));
         }
         let old_values = self.values.get(self.key(row - 1)).cloned().flatten();
         self.write(row - 1);
-        self.rows.insert(self.key(row).into(), Some(new));
+        self.rows.insert(self.key(row).into(), true);
         if let Some(current) = self.values.get_mut(self.key(row)) {
             let new = current.insert(values(self.replay.put.rows.columns(), row));
             if let Some(old) = old_values {
@@ -278,36 +228,4 @@ impl<'a> Replaced<'a> {
 fn values(columns: &[ArrayRef], row: usize) -> Values {
     let index = UInt32Array::from(vec![row as u32]);
     columns.iter().map(|column| take(column, &index, None).expect("a row of the batch")).collect()
-}
-
-fn sizes(types: &[Type], columns: &[ArrayRef], row: usize) -> Vec<Size> {
-    let size = |(&ty, array): (&Type, &ArrayRef)| match array.is_null(row) {
-        true => Size { bytes: 0, is_document: false },
-        false => Size { bytes: VALUE_HEADER_BYTES + size(ty, array, row), is_document: is_document(ty, array, row) },
-    };
-    types.iter().zip(columns).map(size).collect()
-}
-
-fn is_document(ty: Type, array: &dyn Array, row: usize) -> bool {
-    if !matches!(ty, Type::Json | Type::Jsonb) {
-        return false;
-    }
-    let mut text = String::new();
-    ty.print(array, row, &mut text);
-    !text.starts_with('[') || text[1..].trim_start().starts_with(['{', '['])
-}
-
-fn size(ty: Type, array: &dyn Array, row: usize) -> usize {
-    let Some(text) = array.as_string_opt::<i32>().map(|strings| strings.value(row)) else {
-        let large = array.as_binary_opt::<i64>().map(|binaries| binaries.value(row).len());
-        let width = large.or(array.data_type().primitive_width()).unwrap_or(1);
-        return array.as_binary_opt::<i32>().map_or(width, |binaries| binaries.value(row).len());
-    };
-    // An array is stored as its text.
-    let elements = || text.split(',').count();
-    match ty.element().map(|element| usize::try_from(element.size())) {
-        Some(Ok(width)) => elements() * width,
-        None if !text.starts_with('[') => text.len(),
-        _ => elements() * VALUE_HEADER_BYTES + text.len(),
-    }
 }

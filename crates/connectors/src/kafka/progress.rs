@@ -152,11 +152,6 @@ impl<'a> Progress<'a> {
         self.is_attached && self.read.get(&partition).is_some_and(|read| read.last < read.backlog_end)
     }
 
-    /// Whether that message is behind a gap whose messages were sent while the table was following the topic.
-    pub fn has_missed_messages(&self, partition: i32) -> bool {
-        self.gap_before(partition).is_some_and(|end| end > self.read[&partition].backlog_end)
-    }
-
     /// Takes note that a fetch has found no more messages. Compaction may have removed the last ones.
     pub fn reach_end(&mut self, partition: i32) -> Result<()> {
         let end = self.first_ends.get(&partition).copied().unwrap_or(0);

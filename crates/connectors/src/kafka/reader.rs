@@ -147,8 +147,7 @@ impl Reader<'_> {
         self.progress.take(partition, offset, Some(digest), timestamp_ms)?;
         if self.progress.is_wanted(partition, offset, timestamp_ms) {
             let (gap, is_backlog) = (self.progress.gap_before(partition), self.progress.is_in_backlog(partition));
-            let follows_missed = self.progress.has_missed_messages(partition);
-            self.decoder.take(Message { gap, follows_missed, is_backlog, ..message });
+            self.decoder.take(Message { gap, is_backlog, ..message });
         }
         Ok(())
     }

@@ -13,7 +13,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::source::SINCE_UPGRADE;
 use seamline_core::write::{Put, Replay};
 use seamline_core::{RelationId, Result};
 
@@ -24,6 +23,8 @@ use super::{share, stop};
 use crate::job::Job;
 use crate::rows::shortened;
 
+/// How the reason begins in a rejects table without a key, unless the reject [is old](Reject::is_old).
+const SINCE_UPGRADE: &str = "since the upgrade: ";
 /// What stands for `row_is_known` in the reason, where a table lacks that column.
 const OF_KNOWN_ROW: &str = "for a known row: ";
 
@@ -41,7 +42,7 @@ pub struct Reject {
     pub row_key: Option<RowKey>,
     /// Of one that is read from the table: whether it had a `row_key` when it was written.
     pub was_filed: bool,
-    /// Whether it is from a release in which it blocked no reads, or was never superseded.
+    /// Whether it is from the first release, in which a later row may have superseded it unnoticed.
     pub is_old: bool,
     /// Until it is filed, those of its message's [`Stamp`].
     pub lsn: u64,
@@ -73,8 +74,6 @@ pub struct RejectsTable<'a> {
     pub settings: &'a Settings,
     /// Whether the first release made it, with no key and without the last two columns.
     pub is_keyless: bool,
-    /// See [`Source::has_old_rejects`](seamline_core::source::Source::has_old_rejects).
-    pub has_old_rejects: bool,
 }
 
 impl RejectsTable<'_> {
@@ -99,7 +98,7 @@ impl RejectsTable<'_> {
 
     /// A reject's reason, behind what this table has no column for.
     fn stored_reason(&self, reject: &Reject) -> String {
-        let age = if (self.has_old_rejects || self.is_keyless) && !reject.is_old { SINCE_UPGRADE } else { "" };
+        let age = if self.is_keyless && !reject.is_old { SINCE_UPGRADE } else { "" };
         let row = if self.is_keyless && (reject.was_filed || reject.row_key.is_some()) { OF_KNOWN_ROW } else { "" };
         [age, row, &shortened(&reject.reason)].concat()
     }
@@ -157,7 +156,7 @@ impl RejectsTable<'_> {
         let streams = snapshot
             .read(Read { relation: self.id, selection, columns: (0..if self.is_keyless { 6 } else { 8 }).collect() })
             .await?;
-        let may_be_old = self.has_old_rejects || self.is_keyless;
+        let may_be_old = self.is_keyless;
         Ok(stream::iter(streams).flatten().map_ok(move |batch| rejects_in(&batch, may_be_old)).boxed())
     }
 }

@@ -19,7 +19,6 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::format::{IN_KEY_CHANGE, stored_in_doubt};
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Deleted, Incomplete, Replaced};
 use super::reject::{Reject, RejectsTable};
@@ -91,6 +90,7 @@ impl<'a> Rejects<'a> {
     /// Whether a reject from the list has a message that can be applied now without replacing a later one.
     pub fn may_retry(&self, reject: &Reject) -> bool {
         (reject.key.is_some() || reject.message.is_some())
+            && (self.followed.key().is_empty() || !reject.is_old)
             && (reject.was_filed || reject.rejected_at > self.followed_through)
     }
 
@@ -195,19 +195,11 @@ impl<'a> Rejects<'a> {
                 self.followed_through = self.last_rejected_at;
                 continue;
             };
-            let doubt = match is_stale {
-                false if is_behind_gap && !dependent.omitted.is_empty() => Some(MISSED.into()),
-                false => replaced.doubt(row + 1, &dependent, is_behind_gap),
-                // The stored row is out of date, but the event has the true one, in which those arrays are null too.
-                // So the loop goes on with these two as with any other rows.
-                true if dependent.omitted.is_empty() && dependent.null_arrays.has_before => continue,
-                true if dependent.has_separate_deletion => Some(replaced.unknown(&dependent)),
-                true => Some(STALE.into()),
-            };
-            let lacks_value = (is_stale || is_behind_gap) && !dependent.omitted.is_empty();
-            let verdict = match doubt {
-                Some(reason) if lacks_value || self.followed.is_blocked_by_rejects() => Err(reason),
-                doubt => replaced.replace(row + 1, &dependent).map(|()| doubt),
+            let verdict = match is_stale {
+                false if is_behind_gap => Err(MISSED.into()),
+                false => replaced.replace(row + 1, &dependent),
+                true if dependent.has_separate_deletion => Err(replaced.unknown(&dependent)),
+                true => Err(STALE.into()),
             };
             let deletes = verdict.is_ok() || dependent.has_separate_deletion;
             is_kept.extend([deletes, verdict.is_ok()]);
@@ -215,12 +207,7 @@ impl<'a> Rejects<'a> {
                 self.followed_through = self.last_rejected_at;
             }
             match verdict {
-                Ok(doubt) => {
-                    [old, new].into_iter().for_each(|key| self.supersede(key, changes));
-                    if let Some(doubt) = doubt {
-                        self.add(Reject::without_message(stamps[row + 1], stored_in_doubt(&doubt)), changes);
-                    }
-                }
+                Ok(()) => [old, new].into_iter().for_each(|key| self.supersede(key, changes)),
                 Err(reason) => {
                     if deletes {
                         self.supersede(old, changes);
@@ -228,8 +215,7 @@ impl<'a> Rejects<'a> {
                     }
                     // A later message for the new key wouldn't remove a row that the old one still has.
                     let row_key = (deletes || old == new).then(|| new.into());
-                    let prefixes = [(is_behind_gap, BEHIND_GAP), (dependent.null_arrays.is_new_key, IN_KEY_CHANGE)];
-                    let reason = String::from_iter(prefixes.iter().filter(|it| it.0).map(|it| it.1)) + &reason;
+                    let reason = if is_behind_gap { format!("{BEHIND_GAP}{reason}") } else { reason };
                     self.add(Reject { row_key, reason, ..dependent.reject }, changes);
                 }
             }

@@ -38,7 +38,7 @@ use super::share::Share;
 use super::stamps::Stamps;
 use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
-use super::{added_columns, audit, thread};
+use super::{audit, thread, upgrade};
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 use crate::moment::Moment;
 
@@ -86,15 +86,8 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
         sleep(RETRY_AFTER).await;
         Ok(())
     };
-    let check = async {
-        while relation.failure().is_none() && session.check_added_columns().await.is_err() {
-            sleep(RETRY_AFTER).await;
-        }
-        pending().await
-    };
     tokio::select! {
         result = work => result,
-        never = check => never,
         result = session.outdated() => result.map(|()| job.report(table, None)),
     }
 }
@@ -127,6 +120,7 @@ impl Session<'_> {
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
         offsets.retain(|&partition, _| own(partition));
+        self.check_upgraded(&snapshot, &offsets).await?;
         let mut rejects = self.rejects(snapshot, &offsets).await?;
 
         // The worker that has the first partition is the one that makes the table readable.
@@ -233,16 +227,16 @@ impl Session<'_> {
         Ok(lag.map_or(0, |lag| lag.as_millis() as i64))
     }
 
-    /// Finds out whether the columns that an earlier release has added lack values, and tells the catalog.
-    async fn check_added_columns(&self) -> Result<()> {
-        if self.relation.unchecked_columns().is_empty() || !self.ownership()(0) {
+    /// Withholds the columns in which an earlier release may have stored false values, before these offsets move on.
+    async fn check_upgraded(&self, snapshot: &Arc<dyn Snapshot>, offsets: &LastReads) -> Result<()> {
+        let mut unchecked = offsets.clone();
+        unchecked.retain(|_, read| !read.is_checked);
+        if unchecked.is_empty() {
             return Ok(());
         }
-        let snapshot = self.job.source_writer.snapshot().await?;
-        let offsets = self.offsets(&*snapshot).await?;
-        let (settings, target) = (&self.settings, self.target());
-        self.note_unread_fields(&added_columns::find_unread(snapshot, target, settings, &offsets).await?).await?;
-        self.alter_source(|source| source.has_checked_columns = true).await
+        let decoder = self.decoder(offsets)?;
+        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &unchecked);
+        self.note_unread_fields(&Reread::run(snapshot.clone(), self.target(), &self.settings, find).await?).await
     }
 
     /// Tells whether a partition is this worker's.
@@ -280,6 +274,7 @@ impl Session<'_> {
                 revision: self.settings.revision,
                 registry_revision: self.settings.registry_revision,
                 followed_through: rejects.followed_through,
+                is_checked: true,
                 ..read.clone()
             };
             (self.table, self.settings.producer(partition), (&read).into())
@@ -334,8 +329,7 @@ impl Session<'_> {
     async fn rejects(&self, snapshot: Arc<dyn Snapshot>, offsets: &LastReads) -> Result<Rejects<'_>> {
         let id = self.relation.rejects_id(self.table);
         let is_keyless = snapshot.catalog().get(id).is_some_and(|rejects| rejects.key().is_empty());
-        let table =
-            RejectsTable { id, settings: &self.settings, is_keyless, has_old_rejects: self.source.has_old_rejects };
+        let table = RejectsTable { id, settings: &self.settings, is_keyless };
         let followed_through = offsets.values().map(|read| read.followed_through).max().unwrap_or(0);
         let mut rejects = Rejects::new(table, self.relation, self.stamps(&*snapshot, offsets)?, followed_through);
         let is_outdated = offsets.values().any(|read| read.revision != self.settings.revision);
@@ -347,8 +341,6 @@ impl Session<'_> {
             let mut batches = rejects.table.scan(&*snapshot).await?;
             while let Some(mut batch) = batches.try_next().await?.filter(|_| !rejects.is_too_large()) {
                 batch.retain(|reject| offsets.contains_key(&reject.place.0) || is_attached && is_own(reject.place.0));
-                // Later rows may have superseded these unnoticed.
-                batch.retain(|reject| !(is_keyed && reject.is_old));
                 for reject in batch.extract_if(.., |it| is_outdated && rejects.may_retry(it)).collect::<Vec<_>>() {
                     rejects.remember(&reject);
                     to_retry.push((reject.rejected_at, reject.place, reject.bytes()));
@@ -372,8 +364,7 @@ impl Session<'_> {
             }
             let batch = rejects.table.get(&*self.job.source_writer.snapshot().await?, &places, |it| it).await?;
             let retried = Retried::from_iter(batch.iter().map(|it| (it.place, it.was_filed)));
-            let backlog_ends = offsets.iter().map(|(&partition, read)| (partition, read.backlog_end)).collect();
-            let decoded = self.with_decoder(offsets, move |it| decode_again(it, batch, &backlog_ends)).await?;
+            let decoded = self.with_decoder(offsets, move |it| decode_again(it, batch)).await?;
             self.note_unread_fields(&decoded.unread_fields).await?;
             let writes = rejects.writes(self.job, decoded, &retried).await?;
             drop(self.job.admit(self.batch(writes, &LastReads::new(), &rejects)).await?);
@@ -444,7 +435,7 @@ impl Session<'_> {
 }
 
 /// Those that are rejected again keep their place in the order.
-fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>, backlog_ends: &Offsets) -> Result<Decoded> {
+fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>) -> Result<Decoded> {
     rejects.sort_by_key(|reject| (reject.rejected_at, reject.place));
     for &Reject { place: (partition, offset), timestamp_ms, ref key, ref message, ref reason, .. } in &rejects {
         // A reject has no headers, and comes without the other half of its change of key.
@@ -459,7 +450,6 @@ fn decode_again(decoder: &mut Decoder, mut rejects: Vec<Reject>, backlog_ends: &
             value: message.as_deref(),
             mark,
             gap,
-            follows_missed: gap.is_some() && backlog_ends.get(&partition).is_none_or(|&end| offset > end),
             ..Message::default()
         });
     }

@@ -53,8 +53,9 @@ fn a_number_counts_for_the_digits_that_it_stands_for() {
 fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
     let columns = "id int PRIMARY KEY, n numeric(9, 2), s varchar(6), at timestamp, d date, l int[], j jsonb, b bytea, \
         i interval, f boolean";
-    let mut decoders = ["json", "upsert-json", "debezium-json"]
-        .map(|format| decoder(columns, &[("format", format), ("time_unit", "s")]));
+    let mut decoders = ["json", "upsert-json", "debezium-json"].map(|format| {
+        decoder(columns, &[("format", format), ("time_unit", "s, i=s"), ("replace_null_with_default", "false")])
+    });
     let samples = samples();
     let (mut messages, mut totals) = (mutants(&samples).peekable(), [0, 0]);
     while messages.peek().is_some() {
@@ -97,7 +98,7 @@ fn damaged_events_with_schemas_leave_each_dependent_row_behind_a_deletion() {
         "id int PRIMARY KEY, n numeric(9, 2), at timestamp, z timestamptz, t text, b text, l float8[], v numeric";
     let (mut values, mut dependents) = (mutants(&samples).peekable(), 0);
     while values.peek().is_some() {
-        let mut decoder = decoder(columns, &[("format", "debezium-json")]);
+        let mut decoder = decoder(columns, &[("format", "debezium-json"), ("on_error", "skip")]);
         for (offset, value) in (0..50).zip(values.by_ref()) {
             let (key, value) =
                 ((offset % 2 == 0).then_some(&br#"{"id":1}"#[..]), (offset % 8 > 0).then_some(&value[..]));

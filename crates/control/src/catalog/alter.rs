@@ -143,6 +143,12 @@ pub(super) fn alter_source(
     if current != Some(&Source { unread_fields: new.unread_fields.clone(), ..old.clone() }) {
         return Err(SqlState::CONFLICT.error("the table's source has just changed; try again"));
     }
+    if let Some((table, mut unread)) = catalog.get(id).zip(new.unread_fields.clone()) {
+        let earlier = Vec::from_iter(old.pairs("field_aliases"));
+        let added = Vec::from_iter(new.pairs("field_aliases").filter(|alias| !earlier.contains(alias)));
+        table.withhold_aliased(&added, &earlier, &mut unread);
+        new.unread_fields = Some(unread);
+    }
     let mut definitions = Vec::new();
     definitions.extend(new.slot.clone().zip(slot).map(|(name, slot)| Definition::SetSlot(name, Some(slot))));
     if new.slot.is_none() && new.refreshes != old.refreshes {
@@ -152,7 +158,7 @@ pub(super) fn alter_source(
         {
             Vec::new()
         } else {
-            (new.unread_fields, new.has_checked_columns) = (Some(UnreadFields::default()), true);
+            new.unread_fields = Some(UnreadFields::default());
             vec![id, new.attached.unwrap_or(rejects_of(id))]
         };
         definitions.extend(emptied.into_iter().chain(catalog.stamps_of(id)).map(Definition::Truncate));

@@ -34,9 +34,7 @@ fn follow(name: &str) -> Command {
         types: Default::default(),
         attached: None,
         late_stamps: None,
-        has_old_rejects: false,
         unread_fields: None,
-        has_checked_columns: true,
     };
     let relation = Relation {
         source: Some(source.into()),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::evolution::Constant;
 use super::relation::{Column, Relation};
 use crate::ipc;
-use crate::unread_fields::PARTIAL_COLUMNS;
+use crate::unread_fields::{PARTIAL_COLUMNS, UnreadFields};
 
 /// One action of an `ALTER TABLE`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,40 +67,40 @@ impl Relation {
             .try_for_each(|column| self.check_not_dropped([column]).and_then(|()| self.check_filled(column)))
     }
 
-    /// The columns that an earlier release has added to a table with a topic, until its connector has compared them with that.
-    pub fn unchecked_columns(&self) -> std::ops::Range<usize> {
-        let source = self.source.as_ref().filter(|source| !source.has_checked_columns);
-        let end = source.and_then(|source| source.unread_fields.as_ref()?.unknown_until());
-        self.columns.len() - self.evolution.missing.len()..end.unwrap_or(0)
+    /// Withholds the columns that get one of these `aliases` now, if the rows that were read before may lack its values. It covers
+    /// what unread fields don't: a path, and a field that has gone to another column. `earlier` are the aliases of those rows.
+    pub fn withhold_aliased(&self, aliases: &[(&str, &str)], earlier: &[(&str, &str)], unread: &mut UnreadFields) {
+        for &(name, alias) in aliases {
+            let Some(column) = self.position(name) else { continue };
+            let others = self.columns.iter().map(|it| (&*it.name, &*it.name)).chain(earlier.iter().copied());
+            let others = others.filter(|it| it.0 != name || it.1 != alias && alias.contains('.')).map(|it| it.1);
+            let taken = Vec::from_iter(others.chain(self.evolution.dropped_names.iter().map(|it| &**it)));
+            let was_taken = |field: &str| taken.iter().any(|it| it.to_lowercase() == field.to_lowercase());
+            let was_unread = |field| unread.unknown_until().is_some() || unread.first_column(field) <= column;
+            let mut parents = alias.match_indices('.').map(|(end, _)| &alias[..end]);
+            if was_taken(alias) || parents.any(|parent| was_taken(parent) || was_unread(parent)) {
+                unread.withhold(name, column);
+            }
+        }
     }
 
     /// Fails if the column at this index lacks values that the table's topic has had.
     fn check_filled(&self, column: usize) -> crate::Result<()> {
         let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
         let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
-        let list = |option| source.option(option).unwrap_or_default().split_terminator(',').map(str::trim);
         let name = &*own.name;
-        let aliases = list("field_aliases").filter_map(|it| it.rsplit_once('=')).filter(|it| it.0.trim() == name);
-        let mut fields = aliases.map(|it| it.1.trim()).chain([name]);
-        let is_unchecked = self.unchecked_columns().contains(&column);
+        let mut fields = source.pairs("field_aliases").filter(|it| it.0 == name).map(|it| it.1).chain([name]);
         if name.is_empty()
-            || !is_unchecked && fields.all(|field| unread.first_column(field) > column)
-            || list(PARTIAL_COLUMNS).chain(list("ignored_columns")).any(|accepted| accepted == name)
+            || fields.all(|field| unread.first_column(field) > column)
+            || source.list(PARTIAL_COLUMNS).chain(source.list("ignored_columns")).any(|accepted| accepted == name)
         {
             return Ok(());
         }
-        let accepted = Vec::from_iter(list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
-        let refresh = match source.attached {
-            _ if is_unchecked => {
-                " It is being compared with the topic, once after the upgrade, which needs the brokers: see \
-                 seamline.sources, and try again."
-            }
-            None => " REFRESH TABLE fills it in.",
-            Some(_) => "",
-        };
+        let accepted = Vec::from_iter(source.list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
+        let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
         Err(crate::SqlState::NOT_READY.error(format!(
-            "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it.{refresh} To \
-             accept those NULLs, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
+            "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it, or has \
+             values of Debezium's that an earlier release didn't check.{refresh} To accept those rows, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
             self.name
         )))
     }

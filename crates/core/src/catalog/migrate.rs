@@ -16,7 +16,7 @@ use crate::{RelationId, semantics};
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns)];
+const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns), (31, withhold_doubtful_columns)];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
@@ -29,6 +29,31 @@ fn declare_debezium_encodings(table: &mut Relation) {
             }
         }
     }
+}
+
+/// Has reads fail of those columns of a Kafka table that earlier releases may have left NULL, or filled with false values.
+fn withhold_doubtful_columns(table: &mut Relation) {
+    let Some((source, mut unread)) = table.source.as_ref().and_then(|it| Some((it, it.unread_fields.clone()?))) else {
+        return;
+    };
+    // Those releases followed no path, and gave a field to only one column.
+    let aliases = Vec::from_iter(source.pairs("field_aliases"));
+    table.withhold_aliased(&aliases, &aliases, &mut unread);
+    let has_events = source.option("format").is_some_and(|it| it.to_lowercase().starts_with("debezium"));
+    for (index, column) in table.columns.iter().enumerate() {
+        let name = &*column.name;
+        // Nothing recorded whether such a column came before its field did.
+        let is_unrecorded = table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end);
+        let may_lack_months = column.sql_type == "interval" && source.pairs("time_unit").all(|it| it.0 != name);
+        let may_lack_arrays = column.sql_type.ends_with("[]")
+            && !column.not_null
+            && !table.has_option("replica_identity", "full")
+            && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
+        if is_unrecorded || has_events && (may_lack_months || may_lack_arrays) {
+            unread.withhold(name, index);
+        }
+    }
+    table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
 }
 
 /// Has a plain view go on seeing the columns that the system's relations had in the first release.
@@ -71,10 +96,10 @@ impl Catalog {
         let shared = Acl::new(Principal::BuiltIn(Role::Writer), Privileges::OF_RELATION);
         unowned.iter().for_each(|view| catalog.set_acl(view, &shared));
         shortened.iter().for_each(|rename| catalog.apply(rename));
+        topics.into_iter().for_each(|(id, _)| catalog.migrate_topic(id));
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
-        topics.into_iter().for_each(|(id, _)| catalog.migrate_topic(id));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         misplanned.iter().for_each(|&id| catalog.view_mut(id).may_be_misplanned = true);
         // Those that are still needed start again by themselves.
@@ -100,14 +125,12 @@ impl Catalog {
         names.find(|name| self.find(name).is_none()).expect("endless names")
     }
 
-    /// For a table that has followed a topic since a format before 28: has its new rejects and doubts count as any table's do.
+    /// For a table that has followed a topic since a format before 28: has its rejects and doubts count as any table's do.
     fn migrate_topic(&mut self, id: RelationId) {
         let table = Relation::clone(&self.relations[&id]);
         let mut source = table.source.clone().expect("it follows a topic");
         source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
         let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
-        source.has_old_rejects =
-            (is_of_first_release || table.key().is_empty()) && !table.has_option("on_error", "block");
         if is_of_first_release {
             // Formats 25 to 27 gave it these, which nobody had chosen.
             let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];

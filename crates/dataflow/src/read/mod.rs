@@ -18,7 +18,6 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
-use seamline_core::source::SINCE_UPGRADE;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, PeerAddress, RelationId, Result, SqlState};
@@ -263,15 +262,10 @@ impl Reader {
         table: &Relation,
     ) -> Result<()> {
         let list = catalog.get(table.rejects_id(id)).expect("it goes with its table");
-        let all_block = table.source.as_ref().is_none_or(|source| !source.has_old_rejects);
         let everything = PageRead::first(member, rows_of(table.rejects_id(id)), Selector::default(), vec![0, 1, 2]);
-        let mut pages = self.pages(member, everything).boxed();
-        while let Some((Changes { columns, .. }, _)) = pages.try_next().await? {
-            let blocks =
-                |&row: &usize| all_block || columns[2].as_string::<i32>().value(row).starts_with(SINCE_UPGRADE);
-            let Some(row) = (0..columns[0].len()).find(blocks) else { continue };
-            let [producer, reason] = [0, 2].map(|column| columns[column].as_string::<i32>().value(row));
-            let offset = columns[1].as_primitive::<Int64Type>().value(row);
+        if let Some((Changes { columns, .. }, _)) = self.pages(member, everything).boxed().try_next().await? {
+            let [producer, reason] = [0, 2].map(|column| columns[column].as_string::<i32>().value(0));
+            let offset = columns[1].as_primitive::<Int64Type>().value(0);
             let mend = if table.key().is_empty() {
                 "correct the table's options or columns, "
             } else {

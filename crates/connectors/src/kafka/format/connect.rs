@@ -3,6 +3,7 @@
 use super::columns::Columns;
 use super::json;
 use super::logical::{Logical, VARIABLE_SCALE};
+use super::path;
 use super::record::Reason;
 
 /// A message or its key, without any envelope. A part that is null is `None`.
@@ -67,8 +68,6 @@ pub struct Field {
     pub is_array: bool,
     /// Whether Debezium has no placeholder for an array of its type.
     pub lacks_placeholder: bool,
-    /// Whether that type is a string, a boolean or a number of fixed size.
-    pub is_flat: bool,
 }
 
 impl Field {
@@ -87,7 +86,6 @@ impl Field {
                 kind,
                 None | Some("int32" | "int64" | "string" | "bytes" | "Date" | "Uuid" | "Json")
             ),
-            is_flat: plain_type.is_some_and(|it| !matches!(it, "bytes" | "struct" | "other")),
             ..Self::default()
         }
     }
@@ -153,7 +151,18 @@ fn parse(schema: &str, is_event: bool, columns: &Columns) -> Result<Vec<Field>, 
         // A key that is a single value.
         matcher.values[column] = Some(schema).filter(|_| !is_event);
     }
-    matcher.values.into_iter().map(|schema| schema.map_or(Ok(Field::default()), field)).collect()
+    matcher.follow_paths(nested_fields).into_iter().map(|schema| schema.map_or(Ok(Field::default()), field)).collect()
+}
+
+/// The fields of a structure, or the value of a map. A schema that is invalid describes none.
+fn nested_fields<'a>(schema: &&'a str, path: &str) -> Vec<(String, &'a str)> {
+    let [values] = json::pick(schema, ["values"]).unwrap_or_default();
+    let mut fields = Vec::from_iter(values.map(|values| (path::first_name(path), values)));
+    let listed = each_field(schema, |name, field| {
+        fields.push((name.into(), field));
+        Ok(())
+    });
+    listed.map(|()| fields).unwrap_or_default()
 }
 
 fn each_field<'a>(schema: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {

@@ -1,23 +1,10 @@
 //! What Debezium's change events do to a table. Nothing here depends on how they are serialized.
 
-use std::collections::BTreeMap;
-
-use seamline_core::catalog::Relation;
-use seamline_sql::Type;
-
-use super::arrays::LatestHalves;
-use super::columns::Columns;
 use super::history::History;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
-use super::upsert::{
-    NullArrays, check_whole, left_out, moved_null_array, null_array, omission, stored_in_doubt, stored_null_array,
-    upsert,
-};
-use crate::rows::{Rows, shortened};
-
-/// How many insertions and deletions are remembered, in case the other half of a change of key follows in another partition.
-const MAX_HALVES: usize = 16 << 10;
+use super::upsert::{check_whole, omission, upsert};
+use crate::rows::Rows;
 
 /// How the reason begins if a message is the second half of a change of key, or may be.
 pub const IN_KEY_CHANGE: &str = "in a change of key: ";
@@ -40,17 +27,15 @@ pub struct Event<'a, R> {
     pub transaction: u64,
     /// A digest of the name of its table upstream, if it has a `source`.
     pub table: Option<u32>,
-    /// Whether it is known to be the second half of a change of key.
-    pub has_old_key: bool,
     /// Whether it is a change of key that the table's rows may have been through already.
     pub may_be_repeated: bool,
 }
 
 /// What a message does to its table.
 pub enum Effect {
-    /// It has added rows, or none. The arrays are those of the last.
-    Rows(NullArrays),
-    /// It has added rows, and shows that one of them, or one which was written earlier, may be wrong.
+    /// It has added rows, or none.
+    Rows,
+    /// It has added rows, of which the last may be wrong.
     Doubt(Reason),
     Truncation,
 }
@@ -72,15 +57,6 @@ struct Deletion {
     position: Position,
     /// The text of each column of its key.
     key: Vec<String>,
-    /// The columns that its `before` has a value for.
-    logged: Vec<usize>,
-}
-
-/// An event that may be half of a change of key.
-enum Half {
-    Deletion,
-    /// With its key, as text.
-    Insertion(String),
 }
 
 /// The events of one table, in the order in which they are read.
@@ -88,30 +64,13 @@ pub struct Events {
     pub history: History,
     /// Whether they come from all of the topic's partitions.
     has_all_partitions: bool,
-    /// Whether the table is read beside its rejects.
-    skips_rejects: bool,
     /// The last event, if that is a deletion.
     last_deletion: Option<Deletion>,
-    /// The latest insertions and deletions that have null arrays.
-    halves: BTreeMap<Position, Half>,
-    /// The latest that `halves` lacks, as they came before a restart or have been evicted.
-    forgotten: LatestHalves,
-    /// What becomes [`History::began_ms`], if it reads the table's first event.
-    began_ms: u64,
 }
 
 impl Events {
-    pub fn new(history: History, has_all_partitions: bool, skips_rejects: bool) -> Self {
-        let (forgotten, began_ms) = (history.arrays.halves, chrono::Utc::now().timestamp_millis() as u64);
-        Self {
-            history,
-            has_all_partitions,
-            skips_rejects,
-            last_deletion: None,
-            halves: BTreeMap::new(),
-            forgotten,
-            began_ms,
-        }
+    pub fn new(history: History, has_all_partitions: bool) -> Self {
+        Self { history, has_all_partitions, last_deletion: None }
     }
 
     /// Whether the last of `rows` is a deletion that an insertion may yet take values from.
@@ -126,11 +85,10 @@ impl Events {
         columns.into_iter().zip(&deletion.key).for_each(|(column, text)| rows.set(column, text));
     }
 
-    /// Whether an event is an insertion at the position of a deletion that has been read.
+    /// Whether an event is an insertion at the position of the deletion before it.
     pub fn is_new_key<R>(&self, event: &Event<R>) -> bool {
         let at = event.position.unwrap_or_default();
-        let follows = self.last_deletion.as_ref().is_some_and(|deletion| deletion.position == at);
-        event.op == "c" && (follows || matches!(self.halves.get(&at), Some(Half::Deletion)))
+        event.op == "c" && self.last_deletion.as_ref().is_some_and(|deletion| deletion.position == at)
     }
 
     /// Takes note of an event, which `is_new_key` or may still be one. Returns [`Event::may_be_repeated`].
@@ -154,31 +112,24 @@ impl Events {
         let (deletion, position) = (self.last_deletion.take(), event.position.unwrap_or_default());
         event.table.into_iter().for_each(|table| self.history.record_table(table));
         if self.history.is_truncated(position) {
-            return Ok(Effect::Rows(NullArrays::default()));
+            return Ok(Effect::Rows);
         }
         self.history.record(position);
-        let null_arrays = match (event.op, &event.before, &event.after) {
+        match (event.op, &event.before, &event.after) {
             ("c" | "r" | "u", before, Some(after)) => {
-                self.check_columns(&rows.target().relation, after, event.position)?;
+                self.check_columns(after, event.position)?;
                 event.check_key_of(after)?;
                 match (event.op, deletion) {
                     ("u", _) => update(before.as_ref(), after, rows)?,
                     ("c", Some(deletion)) if deletion.position == position && deletion.is_last_of(rows) => {
-                        let mut null_arrays = NullArrays::of(after, |column| deletion.logged.contains(&column));
-                        if event.may_be_repeated && (after.first_omitted().is_some() || !null_arrays.columns.is_empty())
-                        {
+                        if event.may_be_repeated && after.first_omitted().is_some() {
                             // The first time has left the values under the new key.
                             rows.push(true);
                             after.copy_key(rows)?;
-                            null_arrays.may_be_repeated = true;
                         }
                         upsert(after, rows, |rows| copy_key(None, after, rows))?;
-                        null_arrays
                     }
-                    _ => match self.insert(after, event.has_old_key, position, rows)? {
-                        Some(reason) => return self.doubt_row(reason),
-                        None => NullArrays::default(),
-                    },
+                    _ => check_whole(after).and_then(|()| upsert(after, rows, |rows| after.copy_key(rows)))?,
                 }
             }
             ("d", Some(before), _) => {
@@ -191,109 +142,12 @@ impl Events {
                 if earlier.is_some_and(|it| it.key == key) {
                     rows.truncate(rows.len() - 1);
                 }
-                let deletion = Deletion { position, key, logged: before.with(Presence::Value).collect() };
-                if let Some((column, Half::Insertion(key))) = self.other_half(before, position, Half::Deletion) {
-                    return Ok(Effect::Doubt(stored_null_array(column, &key)));
-                }
-                self.last_deletion = position.is_exact().then_some(deletion);
-                let was_logged = |column| before.presence(column) == Presence::Value;
-                if position.is_exact()
-                    && let Some(reason) = self.doubt_deletion(before.columns(), was_logged, position, self.forgotten)
-                {
-                    return Ok(Effect::Doubt(reason));
-                }
-                NullArrays::default()
+                self.last_deletion = position.is_exact().then_some(Deletion { position, key });
             }
             ("t", ..) => return self.truncate(position),
             _ => return Err(r#"expected an "op" of c, r or u with an "after", of d with a "before", or of t"#.into()),
-        };
-        Ok(Effect::Rows(null_arrays))
-    }
-
-    /// Adds a new row. Returns the reason to doubt it, if it has a null array and may be half of a change of key.
-    fn insert(
-        &mut self,
-        row: &impl Record,
-        has_old_key: bool,
-        at: Position,
-        rows: &mut Rows,
-    ) -> Result<Option<Reason>, Reason> {
-        let doubt = if has_old_key || row.first_omitted().is_some() { check_whole(row)? } else { None };
-        upsert(row, rows, |rows| row.copy_key(rows))?;
-        if doubt.is_some() {
-            return Ok(doubt);
         }
-        let key = Vec::from_iter(key_of(rows, rows.len() - 1).into_iter().flatten()).join(", ");
-        Ok(match self.other_half(row, at, Half::Insertion(shortened(&key))) {
-            Some((column, Half::Deletion)) => Some(null_array(column)),
-            _ if at.is_exact() => self.doubt_insertion(row, at, self.forgotten),
-            _ => None,
-        })
-    }
-
-    /// Rejects a row whose null array is in doubt, unless the table would then be read without it.
-    pub fn doubt_row(&self, reason: Reason) -> Result<Effect, Reason> {
-        if self.skips_rejects { Ok(Effect::Doubt(stored_in_doubt(&reason))) } else { Err(reason) }
-    }
-
-    /// If `row` has a null array, the name of that, and any earlier event at its position that had one. When the halves of a change
-    /// of key come apart like this, the old row can't say whether the new one's array was omitted.
-    fn other_half<'a>(&mut self, row: &'a impl Record, at: Position, half: Half) -> Option<(&'a str, Half)> {
-        let is_unlogged = |&column: &usize| matches!(half, Half::Deletion) && row.presence(column) != Presence::Value;
-        let unlogged = || self.history.arrays.omissible().find(is_unlogged);
-        let column = row.with(Presence::NullOrOmitted).next().or_else(unlogged);
-        if !at.is_exact() || column.is_none() && !has_null_array(row) {
-            return None;
-        }
-        if self.halves.len() == MAX_HALVES
-            && let Some((evicted_at, evicted)) = self.halves.pop_first()
-        {
-            self.forgotten.record(matches!(evicted, Half::Deletion), evicted_at);
-        }
-        let other = self.halves.insert(at, half)?;
-        Some((&row.columns().all[column?].name, other))
-    }
-
-    /// The reason to doubt a new row, if its null may stand for a large array of the row that one of the `forgotten` deletions has removed.
-    fn doubt_insertion(&mut self, row: &impl Record, at: Position, forgotten: LatestHalves) -> Option<Reason> {
-        let arrays = &mut self.history.arrays;
-        let may_be_half =
-            (arrays.follows_deletion || arrays.has_several_partitions()) && Some(at) <= forgotten.deletion;
-        if let Some(column) = row.with(Presence::NullOrOmitted).find(|&it| may_be_half && arrays.may_be_omitted(it)) {
-            return Some(format!("{IN_KEY_CHANGE}if this is one, {}", null_array(&row.columns().all[column].name)));
-        }
-        if has_null_array(row) {
-            arrays.halves.record(false, at);
-        }
-        None
-    }
-
-    /// The reason to doubt the table, if a deleted row's large array may have turned null in one of the `forgotten` insertions, or
-    /// in one that another worker reads.
-    fn doubt_deletion(
-        &mut self,
-        columns: &Columns,
-        was_logged: impl Fn(usize) -> bool,
-        at: Position,
-        forgotten: LatestHalves,
-    ) -> Option<Reason> {
-        let arrays = &mut self.history.arrays;
-        let column = arrays.omissible().find(|&column| !was_logged(column))?;
-        arrays.halves.record(true, at);
-        let may_be_half =
-            !self.has_all_partitions || arrays.has_several_partitions() && Some(at) <= forgotten.insertion;
-        may_be_half.then(|| moved_null_array(&columns.all[column].name))
-    }
-
-    /// [`Self::doubt_insertion`] for a flattened event. Without positions, any earlier message may be the other half.
-    pub fn doubt_flattened_row(&mut self, row: &impl Record) -> Option<Reason> {
-        self.doubt_insertion(row, Position::default(), self.history.arrays.halves)
-    }
-
-    /// [`Self::doubt_deletion`] for a tombstone among flattened events.
-    pub fn doubt_flattened_tombstone(&mut self, columns: &Columns) -> Option<Reason> {
-        let doubt = self.doubt_deletion(columns, |_| false, Position::default(), self.history.arrays.halves);
-        doubt.filter(|_| self.history.arrays.is_from_debezium)
+        Ok(Effect::Rows)
     }
 
     /// A truncation is in only one partition. Earlier events that follow it in others are skipped, but later ones that have come
@@ -336,27 +190,8 @@ impl Events {
 
     /// Fails if `after` lacks a column that an earlier event had. Other producers may leave out fields that are NULL, so for
     /// them only a field of another name makes that suspect.
-    ///
-    /// It also fails for an array that Debezium leaves out. An old event may be from before upstream had the column, and a column may
-    /// be added here first. But upstream has those that the table was created with, at the latest by the time that it is followed.
-    fn check_columns(
-        &mut self,
-        table: &Relation,
-        after: &impl Record,
-        position: Option<Position>,
-    ) -> Result<(), Reason> {
-        let (columns, began_ms) = (&after.columns().all, *self.history.began_ms.get_or_insert(self.began_ms));
-        let is_left_out = |&column: &usize| {
-            let Some((element, at)) = columns[column].ty.element().zip(position) else { return false };
-            let is_overdue =
-                at.is_exact() && at.time_ms > began_ms && !table.was_added(column) && !self.history.has_seen(column);
-            (element == Type::Interval || is_overdue)
-                && !columns[column].declared.is_ignored
-                && !columns[column].name.is_empty()
-        };
-        if let Some(name) = after.with(Presence::Missing).find(is_left_out).map(|column| &columns[column].name) {
-            return Err(format!("column \"{name}\": {}", left_out(name)));
-        }
+    fn check_columns(&mut self, after: &impl Record, position: Option<Position>) -> Result<(), Reason> {
+        let columns = &after.columns().all;
         let has_columns = (0..columns.len()).map(|column| after.presence(column) != Presence::Missing);
         let lost = self.history.record_columns(position.unwrap_or_default(), has_columns);
         match lost.into_iter().map(|column| &columns[column]).find(|column| !column.declared.is_ignored) {
@@ -381,12 +216,6 @@ impl Deletion {
     }
 }
 
-/// Whether it has a null that is in doubt, or will be once another partition has brought a large array.
-fn has_null_array(row: &impl Record) -> bool {
-    let nulls = [Presence::NullOrOmitted, Presence::NullUnlessLarge, Presence::Null];
-    nulls.into_iter().flat_map(|null| row.with(null)).any(|it| row.may_lack_placeholder(it))
-}
-
 fn key_of(rows: &Rows, row: usize) -> Vec<Option<&str>> {
     rows.target().key().iter().map(|&column| rows.get(row, column)).collect()
 }
@@ -409,19 +238,13 @@ pub fn has_moved<R: Record>(before: &R, after: &R) -> bool {
 }
 
 /// Puts `after` in the place of `before`, which may have another key.
-fn update<R: Record>(before: Option<&R>, after: &R, rows: &mut Rows) -> Result<NullArrays, Reason> {
+fn update<R: Record>(before: Option<&R>, after: &R, rows: &mut Rows) -> Result<(), Reason> {
     let before = before.filter(|before| before.has_key());
-    let old = |column| before.map_or(Presence::Missing, |before| before.presence(column));
-    let mut null_arrays = NullArrays::of(after, |column| old(column) == Presence::Value);
-    null_arrays.has_before = null_arrays.columns.iter().all(|&column| old(column) != Presence::Missing);
-    if before.is_some_and(|before| has_moved(before, after))
-        || after.first_omitted().is_some()
-        || !null_arrays.columns.is_empty()
-    {
+    if before.is_some_and(|before| has_moved(before, after)) || after.first_omitted().is_some() {
         rows.push(true);
         before.unwrap_or(after).copy_key(rows)?;
     }
-    upsert(after, rows, |rows| copy_key(before, after, rows)).map(|()| null_arrays)
+    upsert(after, rows, |rows| copy_key(before, after, rows))
 }
 
 /// Gives the last row the key of `after`. Only here is an omitted value taken from `before`: outside the key, a `NOT NULL` column

@@ -25,8 +25,6 @@ pub struct History {
     tables: Vec<u32>,
     /// None before the first event, and in a history that an earlier release has stored.
     key_changes: Option<KeyChanges>,
-    /// When the table began to read events, in milliseconds since 1970. It is stored, so that a restart changes no event's verdict.
-    pub(super) began_ms: Option<u64>,
     pub(super) arrays: ArrayHistory,
     /// Those of the keys' schemas and of the values', in a binary format.
     pub schemas: [Digests; 2],
@@ -36,14 +34,12 @@ impl History {
     /// All that several histories know.
     pub fn merged<'a>(histories: impl Iterator<Item = &'a Self>) -> Self {
         let mut all = Self::default();
-        all.arrays.has_seen_all_rows = true;
         for history in histories {
             if history.latest.is_exact() {
                 all.key_changes().merge(history.clone().key_changes());
             }
             all.record(history.latest);
             all.bound.raise_to(history.bound);
-            all.began_ms = all.began_ms.into_iter().chain(history.began_ms).min();
             all.schemas.iter_mut().zip(&history.schemas).for_each(|(all, own)| all.extend(own));
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);

@@ -1,23 +1,23 @@
 //! Takes a message apart as its table's format says, and turns it into rows.
 
 use seamline_core::unread_fields::UnreadFields;
-use seamline_sql::Target;
+use seamline_sql::{Target, Type};
 use serde::{Deserialize, Serialize};
 
-use super::arrays::ArrayHistory;
 use super::binary::{self, Buffer, Schemas, Serialization, UsedSchema};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
+use super::doubts::Producer;
 use super::expectation::{Expectation, Expectations};
 use super::history::History;
 use super::json;
 use super::object::{Object, Part, Reader, may_be_large};
-use super::options::{Declarations, Declared, Identity};
+use super::options::{Declarations, Identity};
 use super::placeholder::Placeholder;
 use super::position::Position;
 use super::record::{Presence, Reason, Record, set_option};
-use super::upsert::{NullArrays, check_whole, upsert};
+use super::upsert::{check_whole, stored_in_doubt, upsert};
 use crate::kafka::message::{Mark, Message};
 use crate::kafka::registry::subject;
 use crate::rows::Rows;
@@ -42,14 +42,17 @@ pub struct Findings {
     pub expectation: Option<Expectation>,
     /// Those that haven't been [noted](Interpreter::note_unread_fields).
     pub unread_fields: UnreadFields,
+    /// The columns for which it has a value that may be false.
+    pub doubted: Vec<usize>,
 }
 
 /// Gives one table's messages their meaning.
 pub struct Interpreter {
     parser: Parser,
     events: Events,
-    /// Whether it keeps an [`ArrayHistory`].
-    watches_arrays: bool,
+    producer: Producer,
+    /// Whether the table is read beside its rejects.
+    skips_rejects: bool,
     expectations: Expectations,
     /// Whether the last event's headers allow that it is half of a change of key.
     may_be_half: bool,
@@ -69,32 +72,34 @@ impl Interpreter {
             Declarations::of(&target.relation)?;
         let has_full_identity = identity == Some(Identity::Full);
         history.record_truncation(truncated_at.unwrap_or_default());
-        let watches_arrays =
-            !has_full_identity && !target.key().is_empty() && target.types().into_iter().any(may_be_large);
         let source = target.relation.source.as_ref();
-        history.arrays.has_seen_all_rows &= watches_arrays && source.is_none_or(|source| source.attached.is_none());
+        let producer = Producer {
+            is_debezium: is_from_debezium || format == Format::Debezium,
+            omits_values: !has_full_identity
+                && !target.key().is_empty()
+                && target.types().into_iter().any(may_be_large),
+            replaces_nulls,
+            is_attached: source.is_some_and(|source| source.attached.is_some()),
+        };
         let may_lack_rows = target.relation.has_option("history", "partial")
             || source.is_some_and(|source| source.attached.is_none() && source.option("start_at").is_some())
             || target.relation.expiry.is_some();
-        let is_in_doubt = |column: &Declared| watches_arrays && !column.has_placeholder && !column.is_ignored;
-        history.arrays.retain(|column| columns.get(column).is_some_and(is_in_doubt));
         let reader = Reader {
             columns: Columns::new(target, columns),
             is_debezium: format == Format::Debezium,
             placeholder: (!target.key().is_empty()).then(|| Placeholder::new(placeholder)),
-            is_from_debezium: is_from_debezium || format == Format::Debezium,
             may_be_flattened: format == Format::Upsert,
             unread_fields: source.and_then(|source| source.unread_fields.clone()).unwrap_or_default(),
             replaces_nulls,
-            has_full_identity,
         };
         let schemas =
             ["key", "value"].map(|part| Schemas::new(serialization, subject(topic, part), reader.is_debezium));
         let (buffers, envelopes) = Default::default();
         let parser = Parser { format, reader, schemas, buffers, envelopes };
-        let events = Events::new(history, has_all_partitions, !target.relation.is_blocked_by_rejects());
+        let (events, skips_rejects) =
+            (Events::new(history, has_all_partitions), !target.relation.is_blocked_by_rejects());
         let expectations = Expectations::new(identity, may_lack_rows);
-        Ok(Self { parser, events, watches_arrays, expectations, may_be_half: false })
+        Ok(Self { parser, events, producer, skips_rejects, expectations, may_be_half: false })
     }
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
@@ -122,7 +127,7 @@ impl Interpreter {
 
     /// Whether the last of `rows` may be the first half of a change of key whose second half omits a value.
     pub fn awaits_new_key(&self, rows: &Rows) -> bool {
-        self.watches_arrays && self.may_be_half && self.events.awaits_new_key(rows)
+        self.producer.omits_values && self.may_be_half && self.events.awaits_new_key(rows)
     }
 
     /// See [`Events::repeat_deletion`].
@@ -142,62 +147,39 @@ impl Interpreter {
 
     /// Adds a message's rows. If it fails, the caller must remove those that it has added.
     pub fn interpret(&mut self, rows: &mut Rows, message: &Message, findings: &mut Findings) -> Result<Effect, Reason> {
-        self.events.history.arrays.is_from_debezium |= self.watches_arrays && message.mark != Mark::None;
+        self.events.history.arrays.is_from_debezium |= message.mark != Mark::None;
         let mut parsed = self.parser.parse(message.key, message.value, &mut self.events.history)?;
-        if let Parsed::Row(Row { value: Some(row), .. }) | Parsed::Event(Event { after: Some(row), .. }) = &mut parsed
-            && message.follows_missed
-        {
-            row.doubt_null_arrays(&self.events.history.arrays);
+        self.events.history.arrays.is_from_debezium |= matches!(&parsed, Parsed::Row(row) if row.is_from_debezium());
+        if let Some(row) = parsed.new_row() {
+            findings.unread_fields.clone_from(&row.unread_fields);
+            self.producer.record(row, &mut self.events.history.arrays);
         }
-        parsed.new_row().into_iter().for_each(|row| findings.unread_fields.clone_from(&row.unread_fields));
-        let is_deletion = parsed.new_row().is_none();
-        if self.watches_arrays {
-            self.events.history.arrays.is_from_debezium |=
-                matches!(&parsed, Parsed::Row(row) if row.is_from_debezium());
-            self.events.history.arrays.record_partition(message.partition);
-            parsed.new_row().into_iter().for_each(|row| self.events.history.arrays.record_row(row));
-        }
-        let has_old_key = message.mark == Mark::NewKey;
-        let is_new_key = has_old_key || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
-        let is_event = matches!(parsed, Parsed::Event(_));
-        let is_from_debezium = parsed.new_row().is_some_and(|row| row.is_from_debezium);
-        let mut effect = match parsed {
+        let is_new_key =
+            message.mark == Mark::NewKey || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
+        let rows_before = rows.len();
+        let effect = match &mut parsed {
             Parsed::Event(event) => {
-                let at = event.position.unwrap_or_default();
-                let may_be_repeated = self.events.record_key_change(&event, is_new_key) || message.is_backlog;
-                (findings.lsn, self.may_be_half) = (at.lsn, message.mark != Mark::Debezium);
-                let event = Event { has_old_key, may_be_repeated, ..event };
-                findings.expectation = self.expectations.of(&event, is_new_key, &self.events.history);
-                self.events.apply(&event, rows)
+                event.may_be_repeated = self.events.record_key_change(event, is_new_key) || message.is_backlog;
+                (findings.lsn, self.may_be_half) =
+                    (event.position.unwrap_or_default().lsn, message.mark != Mark::Debezium);
+                findings.expectation = self.expectations.of(event, is_new_key, &self.events.history);
+                self.events.apply(event, rows)
             }
             Parsed::Tombstone(key) => {
-                key.map_or(Ok(()), |key| self.events.tombstone(&key, rows))?;
-                Ok(Effect::Rows(NullArrays::default()))
+                key.iter().try_for_each(|key| self.events.tombstone(key, rows)).map(|()| Effect::Rows)
             }
-            Parsed::Row(ref row @ Row { value: Some(ref value), .. }) => {
-                (if is_new_key { check_whole(value) } else { Ok(None) }).and_then(|doubt| {
-                    let doubt =
-                        doubt.or_else(|| self.watches_arrays.then(|| self.events.doubt_flattened_row(value))?);
-                    let doubt = doubt.map(|reason| self.events.doubt_row(reason)).transpose()?;
-                    row.apply(rows).map(|null_arrays| doubt.unwrap_or(Effect::Rows(null_arrays)))
-                })
+            Parsed::Row(row) => {
+                let is_whole = row.value.iter().filter(|_| is_new_key).try_for_each(check_whole);
+                is_whole.and_then(|()| row.apply(rows)).map(|()| Effect::Rows)
             }
-            Parsed::Row(tombstone) => tombstone.apply(rows).map(|null_arrays| {
-                self.events
-                    .doubt_flattened_tombstone(&self.parser.reader.columns)
-                    .map_or(Effect::Rows(null_arrays), Effect::Doubt)
-            }),
         };
-        if let Ok(Effect::Rows(nulls)) = &mut effect {
-            let arrays = &self.events.history.arrays;
-            let may_be_unseen = |it: usize| {
-                (message.follows_missed || is_new_key && arrays.may_have_missed(it))
-                    && !nulls.unless_large.contains(&it)
-            };
-            nulls.once_large = nulls.columns.iter().copied().find(|&it| arrays.may_be_omitted(it) || may_be_unseen(it));
-            (nulls.replaces_row, nulls.is_new_key, nulls.is_from_debezium) = (is_event, is_new_key, is_from_debezium);
-        }
-        self.events.history.arrays.follows_deletion = self.watches_arrays && is_deletion;
+        let has_rows = effect.is_ok() && rows.len() > rows_before;
+        let effect = match has_rows.then(|| parsed.doubt(&self.producer, &self.events.history, findings)).flatten() {
+            // Rejecting the row would lose it, as the table is read without it.
+            Some(reason) if self.skips_rejects => Ok(Effect::Doubt(stored_in_doubt(&reason))),
+            Some(reason) => Err(reason),
+            None => effect,
+        };
         effect.map_err(|reason| if is_new_key { format!("{IN_KEY_CHANGE}{reason}") } else { reason })
     }
 
@@ -219,14 +201,8 @@ enum Parsed<'a> {
 }
 
 impl<'a> Parsed<'a> {
-    fn new(
-        format: Format,
-        reader: &'a Reader,
-        key: Option<Part<'a>>,
-        value: Option<Part<'a>>,
-        arrays: &ArrayHistory,
-    ) -> Result<Self, Reason> {
-        let object = |part: Option<Part<'a>>| part.map(|part| reader.object(part, arrays)).transpose();
+    fn new(format: Format, reader: &'a Reader, key: Option<Part<'a>>, value: Option<Part<'a>>) -> Result<Self, Reason> {
+        let object = |part: Option<Part<'a>>| part.map(|part| reader.object(part)).transpose();
         let json_key = || key.map(|key| reader.key(key)).transpose();
         Ok(match (format, value) {
             (Format::Plain, None) => {
@@ -245,7 +221,6 @@ impl<'a> Parsed<'a> {
                     position: source.map(|it| it.position),
                     transaction: source.map_or(0, |it| it.transaction),
                     table: source.map(|it| it.table),
-                    has_old_key: false,
                     may_be_repeated: false,
                 })
             }
@@ -257,6 +232,22 @@ impl<'a> Parsed<'a> {
                 Self::Row(Row { key, value: object(value)? })
             }
         })
+    }
+
+    /// The reason to doubt its new row, if it has one with a value that may be false.
+    fn doubt(&self, producer: &Producer, history: &History, findings: &mut Findings) -> Option<Reason> {
+        let (row, event) = (self.new_row()?, if let Self::Event(event) = self { Some(event) } else { None });
+        let columns = &row.columns().all;
+        // Other databases' connectors, whose events have no `lsn`, may leave out a field that is NULL.
+        let may_be_left_out = |column: usize| {
+            let has_intervals = columns[column].ty.element() == Some(Type::Interval);
+            let is_of_postgres = |event: &Event<_>| event.position.is_some_and(|at| at.is_exact() || has_intervals);
+            event.is_none_or(is_of_postgres) && !history.has_seen(column)
+        };
+        let doubts = producer.doubts(row, event.is_some_and(|it| it.op == "r"), may_be_left_out, &history.arrays);
+        findings.doubted.extend(doubts.values().flatten());
+        let names = |doubted: &[usize]| Vec::from_iter(doubted.iter().map(|&column| &*columns[column].name));
+        doubts.iter().map(|(doubt, doubted)| doubt.reason(&names(doubted))).next()
     }
 
     fn new_row(&self) -> Option<&Object<'_>> {
@@ -304,13 +295,12 @@ impl Row<'_> {
             || self.value.as_ref().is_some_and(|value| value.is_from_debezium)
     }
 
-    fn apply(&self, rows: &mut Rows) -> Result<NullArrays, Reason> {
-        let null_arrays = self.value.as_ref().map(|value| NullArrays::of(value, |_| false)).unwrap_or_default();
-        if self.value.as_ref().is_none_or(|value| value.first_omitted().is_some()) || !null_arrays.columns.is_empty() {
+    fn apply(&self, rows: &mut Rows) -> Result<(), Reason> {
+        if self.value.as_ref().is_none_or(|value| value.first_omitted().is_some()) {
             rows.push(true);
             self.copy_key(rows)?;
         }
-        let Some(value) = &self.value else { return Ok(null_arrays) };
+        let Some(value) = &self.value else { return Ok(()) };
         let Columns { all, key, .. } = value.columns();
         let has_none = || (0..all.len()).all(|column| value.presence(column) == Presence::Missing);
         if value.unmatched_bytes() > 0 && has_none() && all.iter().filter(|it| !it.name.is_empty()).count() > key.len()
@@ -320,7 +310,7 @@ impl Row<'_> {
                 set_option("field_aliases = 'column=field, ...'")
             ));
         }
-        upsert(value, rows, |rows| self.copy_key(rows)).map(|()| null_arrays)
+        upsert(value, rows, |rows| self.copy_key(rows))
     }
 
     /// The message's key comes last, as it is all that a tombstone for this row will have.
@@ -352,7 +342,7 @@ impl Parser {
         value: Option<&'a [u8]>,
         history: &mut History,
     ) -> Result<Parsed<'a>, Reason> {
-        let History { arrays, schemas: [known_keys, known_values], .. } = history;
+        let [known_keys, known_values] = &mut history.schemas;
         let Self { format, reader, schemas, buffers: [key_buffer, value_buffer], envelopes: [of_key, of_value] } = self;
         let (format, reader, [key_schemas, value_schemas]) = (*format, &*reader, schemas);
         let text = |bytes| {
@@ -397,7 +387,7 @@ impl Parser {
                 key.payload.map(|text| Part::new(text, schema))
             }
         };
-        Parsed::new(format, reader, key, value, arrays)
+        Parsed::new(format, reader, key, value)
     }
 }
 

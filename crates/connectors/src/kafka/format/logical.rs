@@ -37,8 +37,10 @@ pub enum Logical {
     Date,
     /// Ticks of this many nanoseconds since 1970.
     Timestamp(i64),
-    /// Ticks of this many nanoseconds: a duration, or a time since midnight.
+    /// Ticks of this many nanoseconds since midnight.
     Time(i64),
+    /// An interval as ticks of this many nanoseconds, with its months and days at an average length.
+    Duration(i64),
     /// A date or a timestamp in ISO 8601.
     Iso,
     /// A JSON document in a string.
@@ -59,8 +61,10 @@ impl Logical {
             "MicroTimestamp" => Self::Timestamp(MICROSECOND_NANOS),
             "NanoTimestamp" => Self::Timestamp(1),
             "Time" => Self::Time(MILLISECOND_NANOS),
-            "MicroTime" | "MicroDuration" => Self::Time(MICROSECOND_NANOS),
-            "NanoTime" | "NanoDuration" => Self::Time(1),
+            "MicroTime" => Self::Time(MICROSECOND_NANOS),
+            "MicroDuration" => Self::Duration(MICROSECOND_NANOS),
+            "NanoTime" => Self::Time(1),
+            "NanoDuration" => Self::Duration(1),
             "IsoDate" | "IsoTimestamp" | "ZonedTimestamp" => Self::Iso,
             "Json" => Self::Json,
             "Point" => Self::Point,

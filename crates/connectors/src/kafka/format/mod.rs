@@ -1,6 +1,6 @@
 //! What a message means: the rows that it writes or deletes, or the reason to reject it.
 //!
-//! [`debezium`], [`upsert`] and [`logical`] have the rules that hold for any serialization, and see a message only as
+//! [`debezium`], [`upsert`], [`doubts`] and [`logical`] have the rules that hold for any serialization, and see a message only as
 //! [`Record`](record::Record)s. [`connect`], [`object`] and [`value`] make those from JSON, and [`binary`] makes JSON of the rest.
 
 mod arrays;
@@ -8,6 +8,7 @@ mod binary;
 mod columns;
 mod connect;
 mod debezium;
+mod doubts;
 mod expectation;
 mod history;
 mod interpreter;
@@ -17,13 +18,13 @@ mod logical;
 mod lsn;
 mod object;
 mod options;
+mod path;
 mod placeholder;
 mod position;
 mod record;
 mod upsert;
 mod value;
 
-pub use self::arrays::{VALUE_HEADER_BYTES, may_be_toasted};
 pub use self::binary::{Digests, Recheck, Serialization, UsedSchema};
 pub use self::debezium::{Effect, IN_KEY_CHANGE};
 pub use self::expectation::Expectation;
@@ -32,4 +33,4 @@ pub use self::interpreter::{Findings, Format, Interpreter};
 pub use self::lsn::LsnFinder;
 pub use self::options::Declarations;
 pub use self::record::Reason;
-pub use self::upsert::{NullArrays, null_array, omission, stored_in_doubt, undeclared_null_array};
+pub use self::upsert::omission;

@@ -6,20 +6,23 @@ use std::ops::Range;
 use seamline_core::unread_fields::UnreadFields;
 use seamline_sql::Type;
 
-use super::arrays::{ArrayHistory, VALUE_HEADER_BYTES, may_be_toasted};
-use super::columns::{Column, Columns};
-use super::connect::Schema;
-use super::json;
+use super::columns::Columns;
+use super::connect::{Field, Schema};
 use super::logical::Logical;
 use super::placeholder::Placeholder;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::left_out;
 use super::value::Conversion;
+use super::{json, path};
 
 /// What Debezium adds to a key when it routes several tables, such as the partitions of one, to one topic.
 const ROUTING_FIELD: &str = "__dbz__physicalTableIdentifier";
 /// The field in which flattened events name their operation. Other producers use it too, with other values.
 const OP_FIELD: &str = "__op";
+/// PostgreSQL moves values out of a row (TOASTs them), the largest first, until the row has about this many bytes.
+const TOAST_THRESHOLD_BYTES: usize = 2000;
+/// What a value takes upstream besides its content, at most: its length and its alignment.
+const VALUE_HEADER_BYTES: usize = 8;
 
 /// A message's key, its value, or a row in that, as JSON.
 #[derive(Clone, Copy)]
@@ -60,29 +63,25 @@ pub struct Reader {
     pub unread_fields: UnreadFields,
     /// Whether the messages are change events.
     pub is_debezium: bool,
-    /// Whether the format or an option shows that Debezium writes the topic.
-    pub is_from_debezium: bool,
     /// Whether the format is the one for Debezium's flattened events.
     pub may_be_flattened: bool,
     /// None in a table without a key, where no row has an earlier value.
     pub placeholder: Option<Placeholder>,
     /// Whether a field's default may stand for NULL.
     pub replaces_nulls: bool,
-    /// Whether a null array is always NULL.
-    pub has_full_identity: bool,
 }
 
 impl Reader {
-    pub fn object<'a>(&'a self, part: Part<'a>, arrays: &ArrayHistory) -> Result<Object<'a>, Reason> {
+    pub fn object<'a>(&'a self, part: Part<'a>) -> Result<Object<'a>, Reason> {
         let Part { text, schema, .. } = part;
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
-        let mut is_from_debezium = self.is_from_debezium || schema.is_flattened || arrays.is_from_debezium;
+        let mut is_from_debezium = schema.is_flattened;
         let (mut noted_from, mut has_op) = (0, false);
         part.members(|name, value| {
             is_from_debezium |= is_added_by_debezium(name, value);
             has_op |= name == OP_FIELD;
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
-                unmatched_bytes += value.len();
+                unmatched_bytes += if self.columns.is_on_path(name) { 0 } else { value.len() };
                 if value != "null" {
                     noted_from = noted_from.max(self.unread_fields.first_column(name));
                 }
@@ -106,45 +105,53 @@ impl Reader {
                 })?;
             }
         }
-        let mut values = Vec::with_capacity(matcher.values.len());
-        for (column, &value) in matcher.values.iter().enumerate() {
-            let is_null_value = value.is_some_and(|it| json::is_null_value(self.columns.all[column].ty, it, text))
-                && !self.columns.all[column].declared.is_ignored;
-            let presence = if is_null_value { Presence::Value } else { self.presence(column, value, schema, arrays) };
-            values.push((presence, value.unwrap_or_default()));
+        let value = |(column, value): (usize, &Option<&'a str>)| {
+            let presence = self.presence(column, *value, text, schema);
+            (presence, Cow::from(value.unwrap_or_default()))
+        };
+        let mut values = Vec::from_iter(matcher.values.iter().enumerate().map(value));
+        for (column, field, rest) in matcher.entered() {
+            let own = &self.columns.all[column];
+            let found = match self.placeholder.as_ref().is_some_and(|it| it.matches(field)) {
+                true => Ok(Some(field.into())),
+                false => path::follow(field.into(), rest, &nested_fields),
+            };
+            // Another path may have found a value; or the column's own field has a plain one.
+            let has_other = values[column].0 != Presence::Missing && values[column].1 != field;
+            let found = match found {
+                _ if own.declared.is_ignored => continue,
+                Ok(Some(found)) if found != "null" || !has_other => found,
+                Ok(_) if !has_other => "null".into(),
+                Err(reason) if values[column].0 == Presence::Missing => {
+                    return Err(format!("column \"{}\": {reason}", own.name));
+                }
+                _ => continue,
+            };
+            values[column] = (self.presence(column, Some(&found), text, schema), found);
         }
         is_from_debezium |= values.iter().any(|it| it.0 == Presence::Omitted);
         // A flattened event has its key's columns, and no other operation than one of Debezium's.
         let has_key = self.columns.key.iter().all(|&column| matcher.values[column].is_some());
         let may_be_flattened = self.may_be_flattened && schema.fields.is_empty() && has_key && !has_op;
-        for (column, (presence, _)) in values.iter_mut().enumerate() {
-            let is_array = || self.columns.all[column].ty.element().is_some();
-            *presence = match *presence {
-                Presence::NullOrOmitted if !is_from_debezium => {
-                    let is_in_doubt = may_be_flattened && is_array() && arrays.may_be_omitted(column);
-                    if is_in_doubt { Presence::NullUnlessLarge } else { Presence::Null }
-                }
-                Presence::Null
-                    if is_from_debezium
-                        && arrays.may_have_missed(column)
-                        && (schema.field(column).is_some() || !is_text(self.columns.all[column].ty))
-                        && self.omits_as_null(column, schema).is_none() =>
-                {
-                    Presence::NullUnlessLarge
-                }
-                other => other,
-            };
-        }
-        Ok(Object { reader: self, schema, text, values, unmatched_bytes, unread_fields, is_from_debezium })
+        Ok(Object {
+            reader: self,
+            schema,
+            text,
+            values,
+            unmatched_bytes,
+            unread_fields,
+            is_from_debezium,
+            may_be_flattened,
+        })
     }
 
-    fn presence(&self, column: usize, value: Option<&str>, schema: &Schema, arrays: &ArrayHistory) -> Presence {
-        match value.filter(|_| !self.columns.all[column].declared.is_ignored) {
+    /// That of a column's `value` in the object `whole`.
+    fn presence(&self, column: usize, value: Option<&str>, whole: &str, schema: &Schema) -> Presence {
+        let own = &self.columns.all[column];
+        match value.filter(|_| !own.declared.is_ignored) {
             None => Presence::Missing,
+            Some(value) if json::is_null_value(own.ty, value, whole) => Presence::Value,
             Some(_) if self.is_array_of_bits(column, schema) => Presence::Value,
-            Some("null") if self.omits_as_null(column, schema).unwrap_or_else(|| arrays.may_be_omitted(column)) => {
-                Presence::NullOrOmitted
-            }
             Some("null") => Presence::Null,
             Some(value) if self.placeholder.as_ref().is_some_and(|it| it.matches(value)) => Presence::Omitted,
             Some(_) => Presence::Value,
@@ -157,37 +164,15 @@ impl Reader {
         is_bits && self.columns.all[column].ty.element().is_some()
     }
 
-    /// Whether Debezium would send null for this column's value if it had to omit it. None if its type doesn't tell.
-    fn omits_as_null(&self, column: usize, schema: &Schema) -> Option<bool> {
-        use Type::*;
-        let Column { ty, declared, .. } = &self.columns.all[column];
-        if self.placeholder.is_none() || self.has_full_identity || !may_be_large(*ty) {
-            return Some(false);
-        }
-        let field = schema.field(column);
-        let Some(element) = ty.element() else {
-            let may_lack_placeholder =
-                field.map_or(*ty != Bytea, |it| it.is_array || it.lacks_placeholder && !it.is_flat);
-            return if may_lack_placeholder || *ty == Numeric { None } else { Some(false) };
-        };
-        let has_placeholder = matches!(element, Int | BigInt | Text | Varchar(_) | Uuid | Json | Jsonb)
-            || field.is_some_and(|it| matches!(it.logical, Logical::Bytes | Logical::Date));
-        if !has_placeholder || field.is_some_and(|it| it.lacks_placeholder) {
-            return Some(true);
-        }
-        declared.has_placeholder.then_some(false)
-    }
-
     /// A message's key: an object, or the value of the key's only column.
     pub fn key<'a>(&'a self, part: Part<'a>) -> Result<Object<'a>, Reason> {
-        let arrays = ArrayHistory::default();
         match self.columns.key[..] {
             [column] if json::is_scalar(part.text) => {
-                let mut key = self.object(Part::new("{}", part.schema), &arrays)?;
-                key.values[column] = (Presence::Value, part.text);
+                let mut key = self.object(Part::new("{}", part.schema))?;
+                key.values[column] = (Presence::Value, part.text.into());
                 Ok(key)
             }
-            _ => self.object(part, &arrays).map_err(|reason| format!("in its key: {reason}")),
+            _ => self.object(part).map_err(|reason| format!("in its key: {reason}")),
         }
     }
 }
@@ -196,27 +181,73 @@ pub struct Object<'a> {
     reader: &'a Reader,
     schema: &'a Schema,
     text: &'a str,
-    /// The text of each column's member.
-    values: Vec<(Presence, &'a str)>,
+    /// The text of each column's member. It is owned if it [is in a document](Self::is_in_document).
+    values: Vec<(Presence, Cow<'a, str>)>,
     unmatched_bytes: usize,
     /// Its fields that have a value and match no column, unless the reader knows them all.
     pub unread_fields: UnreadFields,
-    /// Whether anything shows that Debezium wrote it.
+    /// Whether it shows that Debezium wrote it.
     pub is_from_debezium: bool,
+    /// Whether it has the form of a flattened event without a schema, as many other producers' messages have.
+    pub may_be_flattened: bool,
 }
 
 impl Object<'_> {
-    /// Takes each array for one that has been large, as a message that the table has missed may have made it so.
-    pub fn doubt_null_arrays(&mut self, arrays: &ArrayHistory) {
-        for column in (0..self.values.len()).filter(|&column| !arrays.has_placeholder(column)) {
-            let is_array = self.columns().all[column].ty.element().is_some()
-                || self.schema.field(column).is_some_and(|field| field.is_array);
-            let is_null = matches!(self.presence(column), Presence::Null | Presence::NullUnlessLarge);
-            if self.is_from_debezium && is_array && is_null && self.may_lack_placeholder(column) {
-                self.values[column].0 = Presence::NullOrOmitted;
-            }
-        }
+    /// What its schema says of a column, if anything.
+    pub fn field(&self, column: usize) -> Option<&Field> {
+        self.schema.field(column)
     }
+
+    pub fn is_number(&self, column: usize) -> bool {
+        self.values[column].1.starts_with(|first: char| first == '-' || first.is_ascii_digit())
+    }
+
+    /// Whether a column's path has led into a string with JSON, such as a `jsonb` of Debezium's. No converter has encoded what is there.
+    pub fn is_in_document(&self, column: usize) -> bool {
+        matches!(self.values[column].1, Cow::Owned(_))
+    }
+
+    /// Whether a column has an array, a decimal or a string of bits that upstream may have TOASTed. An array counts twice, as it
+    /// stays outside when a neighbour shrinks. Larger values go first, so no other counts for more than it does.
+    pub fn is_large_without_placeholder(&self, column: usize) -> bool {
+        let (Presence::Value, text) = &self.values[column] else { return false };
+        if self.is_in_document(column) {
+            return false;
+        } else if !text.starts_with('[') {
+            let is_bits = || self.field(column).is_some_and(|it| matches!(it.logical, Logical::Bits(_)));
+            return 2 * text.len() > TOAST_THRESHOLD_BYTES
+                && (self.columns().all[column].ty == Type::Numeric || is_bits());
+        }
+        let own_bytes = upstream_bytes(text);
+        let mut row_bytes = own_bytes;
+        // Most rows are too small for their members to be worth a second look.
+        let most_bytes = own_bytes + self.text.len() + self.text.split(',').count() * 2 * VALUE_HEADER_BYTES;
+        let add = |_: &str, value| {
+            row_bytes += upstream_bytes(value).min(own_bytes);
+            Ok(())
+        };
+        most_bytes > TOAST_THRESHOLD_BYTES && json::members(self.text, add).is_ok() && row_bytes > TOAST_THRESHOLD_BYTES
+    }
+}
+
+/// The members of a value on a column's path: an object, a string that has one, or null.
+fn nested_fields<'a>(value: &Cow<'a, str>, path: &str) -> Result<Vec<(String, Cow<'a, str>)>, Reason> {
+    let mut fields = Vec::new();
+    let mut add = |name: &str, member| {
+        fields.push((name.into(), member));
+        Ok(())
+    };
+    let listed = match value {
+        _ if matches!(&**value, "null" | r#""null""#) => Ok(()),
+        Cow::Borrowed(object) if object.starts_with('{') => json::members(object, |name, it| add(name, it.into())),
+        _ => {
+            let document = if value.starts_with('"') { json::string(value)? } else { Cow::from(&**value) };
+            json::members(&document, |name, it| add(name, it.to_owned().into()))
+        }
+    };
+    listed
+        .map(|()| fields)
+        .map_err(|_| format!("its path in field_aliases looks for \"{path}\" in a value that is no object"))
 }
 
 impl Record for Object<'_> {
@@ -229,7 +260,7 @@ impl Record for Object<'_> {
     }
 
     fn text(&self, column: usize) -> Result<Cow<'_, str>, Reason> {
-        let (value, field) = (self.values[column].1, self.schema.fields.get(column));
+        let (value, field) = (&*self.values[column].1, self.schema.fields.get(column));
         let may_be_null = self.reader.replaces_nulls
             && field.is_some_and(|it| it.is_optional && it.default.as_deref() == Some(value));
         if may_be_null {
@@ -243,41 +274,13 @@ impl Record for Object<'_> {
         if self.reader.is_array_of_bits(column, self.schema) {
             return Err(left_out(&self.columns().all[column].name));
         }
+        let is_debezium = self.reader.is_debezium && !self.is_in_document(column);
         let (column, logical) = (&self.columns().all[column], *field.map_or(&Logical::Unknown, |it| &it.logical));
-        Conversion { column, logical, is_debezium: self.reader.is_debezium }.text(column.ty, value)
+        Conversion { column, logical, is_debezium }.text(column.ty, value)
     }
 
     fn unmatched_bytes(&self) -> usize {
         self.unmatched_bytes
-    }
-
-    fn has_large_array(&self, column: usize) -> bool {
-        let (presence, text) = self.values[column];
-        let ty = self.columns().all[column].ty;
-        let is_array = ty.element().is_some();
-        if !is_array && ty != Type::Numeric && self.schema.field(column).is_none() && !text.starts_with('[') {
-            return false;
-        }
-        let may_be_unmatched = is_array && presence == Presence::Missing && self.unmatched_bytes > 0;
-        let mut own_bytes = if presence == Presence::Value { upstream_bytes(text) } else { 0 };
-        // Most rows are too small for their members to be worth a second look.
-        let row_bytes = || self.text.len() + self.text.split(',').count() * 2 * VALUE_HEADER_BYTES;
-        if !may_be_unmatched && (own_bytes == 0 || !may_be_toasted(own_bytes, [], row_bytes())) {
-            return false;
-        }
-        let (mut matcher, mut sizes) = (self.columns().matcher(), Vec::new());
-        let measured = json::members(self.text, |name, value| {
-            if may_be_unmatched && value.starts_with('[') && !matcher.offer(name, ()) {
-                own_bytes = own_bytes.max(upstream_bytes(value));
-            }
-            sizes.push(upstream_bytes(value));
-            Ok(())
-        });
-        measured.is_ok() && may_be_toasted(own_bytes, sizes, 0)
-    }
-
-    fn may_lack_placeholder(&self, column: usize) -> bool {
-        self.reader.omits_as_null(column, self.schema) != Some(false)
     }
 
     fn has_schema(&self) -> bool {
@@ -292,7 +295,7 @@ impl Record for Object<'_> {
             rest == "false"
                 || rest.chars().all(|it| it == '0' || !it.is_alphanumeric() || has_units && "PYMDTHSZ".contains(it))
         };
-        self.schema.field(column).is_some_and(|it| it.default.as_deref() == Some(self.values[column].1))
+        self.schema.field(column).is_some_and(|it| it.default.as_deref() == Some(&*self.values[column].1))
             || self.values[column].1.starts_with('{')
             || self.text(column).is_ok_and(is_zero)
     }
@@ -300,11 +303,10 @@ impl Record for Object<'_> {
 
 /// Whether a column of this type can have a value that upstream has TOASTed.
 pub fn may_be_large(ty: Type) -> bool {
-    is_text(ty) || matches!(ty, Type::Array(_) | Type::Json | Type::Jsonb | Type::Numeric | Type::Bytea)
-}
-
-fn is_text(ty: Type) -> bool {
-    matches!(ty, Type::Text | Type::Varchar(_))
+    matches!(
+        ty,
+        Type::Text | Type::Varchar(_) | Type::Array(_) | Type::Json | Type::Jsonb | Type::Numeric | Type::Bytea
+    )
 }
 
 /// Whether a member is one that Debezium's transforms add to flattened events, or to keys.

@@ -25,8 +25,8 @@ const NAMES: [&str; 12] = [
     "truncated_at",
     PARTIAL_COLUMNS,
 ];
-/// Those that make sense only if Debezium writes the topic.
-const DEBEZIUM_ONLY: [&str; 4] = ["unavailable_value", "replica_identity", "text_arrays", "integer_arrays"];
+/// Those that make sense only if Debezium writes the topic, as `replica_identity = 'default'` does.
+const DEBEZIUM_ONLY: [&str; 3] = ["unavailable_value", "text_arrays", "integer_arrays"];
 
 /// How a string stands for a number.
 #[derive(Clone, Copy)]
@@ -57,14 +57,16 @@ pub enum Identity {
 pub struct Declared {
     /// The unit of a number that stands for a timestamp, in nanoseconds.
     pub timestamp_unit: Option<i64>,
-    /// The same for an interval. Only a unit that names the column applies.
+    /// The same for an interval. Only a unit that names the column applies, and it declares that no value has months.
     pub interval_unit: Option<i64>,
     pub decimal_mode: Option<DecimalMode>,
     pub binary_mode: Option<BinaryMode>,
-    /// The other names that its field has had.
+    /// The other names that its field has had, and paths to it.
     pub aliases: Vec<String>,
     /// Whether it is NULL, whatever the messages say.
     pub is_ignored: bool,
+    /// Whether it may be NULL where messages lack its field.
+    pub is_partial: bool,
     /// Whether it is an array of `text`, `varchar`, `char`, `int` or `bigint` upstream too.
     pub has_placeholder: bool,
 }
@@ -87,6 +89,30 @@ impl Declarations {
     /// Accepts these options, so that they become part of the table's source.
     pub fn accept(options: &mut Options) {
         NAMES.into_iter().for_each(|name| drop(options.text(name)));
+    }
+
+    /// Fails if the options of a table's source are invalid, or if one can have no effect. Stored tables may have such a one.
+    pub fn check(table: &Relation) -> Result<()> {
+        Self::of(table)?;
+        items(table, PARTIAL_COLUMNS).try_for_each(|name| column_named(table, PARTIAL_COLUMNS, name).map(drop))?;
+        if items(table, "field_aliases").any(|item| item.ends_with('=')) {
+            return Err(invalid("the option \"field_aliases\" is a list of column=field"));
+        } else if table.key().is_empty() && option(table, "unavailable_value").is_some() {
+            return Err(invalid("the option \"unavailable_value\" needs a table with a PRIMARY KEY; remove it"));
+        }
+        for name in ["time_unit", "decimal_mode", "binary_mode"] {
+            for (column, _) in items(table, name).filter_map(|item| item.rsplit_once('=')) {
+                let column = &table.columns[column_named(table, name, column.trim())?];
+                let ty = Type::of(column);
+                if !column.name.is_empty() && !applies_to(name, ty.element().unwrap_or(ty)) {
+                    let column = &column.name;
+                    return Err(invalid(format!(
+                        "the option \"{name}\" has no effect on column \"{column}\" of type {ty}; remove it from the list"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reads and checks the options of a table's source.
@@ -113,6 +139,7 @@ impl Declarations {
             binary_mode: binaries.get(column),
             aliases: aliases.named(Some(column)).collect(),
             is_ignored: ignored.contains(&column) || table.columns[column].name.is_empty(),
+            is_partial: items(table, PARTIAL_COLUMNS).any(|name| name == table.columns[column].name),
             has_placeholder: text_arrays.contains(&column) || integer_arrays.contains(&column),
         };
         let placeholder = option(table, "unavailable_value").unwrap_or("__debezium_unavailable_value");
@@ -128,7 +155,8 @@ impl Declarations {
             |text| Position::parse(text).ok_or_else(|| invalid("the option \"truncated_at\" must be ts_ms/lsn"));
         Ok(Self {
             identity,
-            is_from_debezium: DEBEZIUM_ONLY.iter().any(|name| option(table, name).is_some()),
+            is_from_debezium: identity == Some(Identity::Default)
+                || DEBEZIUM_ONLY.iter().any(|name| option(table, name).is_some()),
             truncated_at: option(table, "truncated_at").map(position).transpose()?,
             columns: (0..table.columns.len()).map(declared).collect(),
             placeholder: placeholder
@@ -164,8 +192,20 @@ impl<T: Clone> List<T> {
     }
 }
 
+/// Whether an option about encodings can change how a value of this type is read.
+fn applies_to(option: &str, ty: Type) -> bool {
+    use Type::*;
+    match option {
+        "time_unit" => matches!(ty, Timestamp | TimestampTz | Time | Interval | Text | Varchar(_) | Json | Jsonb),
+        "decimal_mode" => {
+            matches!(ty, SmallInt | Int | BigInt | Real | Double | Numeric | Decimal { .. } | Text | Varchar(_))
+        }
+        _ => ty == Bytea,
+    }
+}
+
 /// Whether a column of this type is also how `inet[]`, an array of enums and the like are declared.
-fn is_array_of_text(ty: Type) -> bool {
+pub fn is_array_of_text(ty: Type) -> bool {
     matches!(ty.element(), Some(Type::Text | Type::Varchar(_)))
 }
 

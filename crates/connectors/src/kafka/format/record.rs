@@ -21,10 +21,6 @@ pub enum Presence {
     Null,
     /// Debezium's placeholder for a large value that an update left alone, and that is therefore not in PostgreSQL's log.
     Omitted,
-    /// Null, for an array of a type that Debezium may have no placeholder for.
-    NullOrOmitted,
-    /// Null, which is in doubt only if the row that it replaces has a large array there.
-    NullUnlessLarge,
     Value,
 }
 
@@ -39,12 +35,6 @@ pub trait Record {
 
     /// About how many bytes the fields have that match no column. It is 0 only if there are none.
     fn unmatched_bytes(&self) -> usize;
-
-    /// Whether upstream may have TOASTed this column's array. If it is missing, any array that matches no column may be it.
-    fn has_large_array(&self, column: usize) -> bool;
-
-    /// Whether the column is an array that Debezium may send as null when it has to omit it.
-    fn may_lack_placeholder(&self, column: usize) -> bool;
 
     fn has_schema(&self) -> bool;
 

@@ -103,6 +103,7 @@ impl Conversion<'_> {
         };
         let logical = match (self.logical, ty) {
             (known @ (Logical::Date | Logical::Timestamp(_) | Logical::Time(_)), _) => known,
+            (Logical::Duration(unit), _) => Logical::Time(unit),
             (_, Type::Date) => Logical::Date,
             (_, Type::Timestamp | Type::TimestampTz) => {
                 Logical::Timestamp(declared.timestamp_unit.ok_or_else(no_unit)?)

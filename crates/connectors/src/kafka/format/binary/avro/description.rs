@@ -6,8 +6,8 @@ use super::schema::{Field, Form, Id, LogicalType, Node, Schema};
 use super::value::{write_bytes, write_integer};
 use crate::kafka::format::binary::transcript::Transcript;
 use crate::kafka::format::columns::{Column, Columns};
-use crate::kafka::format::connect;
 use crate::kafka::format::logical::VARIABLE_SCALE;
+use crate::kafka::format::{connect, path};
 
 /// Describes a row or a key of the type `id`; or, if it `is_event`, the rows of a change event.
 pub fn describe(schema: &Schema, id: Id, is_event: bool, columns: &Columns) -> connect::Schema {
@@ -22,7 +22,11 @@ pub fn describe(schema: &Schema, id: Id, is_event: bool, columns: &Columns) -> c
         ([], &[column]) => matcher.values[column] = Some(id),
         _ => names.iter().zip(root).for_each(|(name, field)| _ = matcher.offer(name, field.ty)),
     }
-    let fields = matcher.values.into_iter().zip(&columns.all);
+    let nested_fields = |&id: &Id, path: &str| match schema.without_null(id).form {
+        Form::Map(values) => vec![(path::first_name(path), values)],
+        _ => fields_of(id).iter().map(|field| (field.name.clone(), field.ty)).collect(),
+    };
+    let fields = matcher.follow_paths(nested_fields).into_iter().zip(&columns.all);
     let fields = fields.map(|(id, column)| id.map(|id| field(schema, id, column)).unwrap_or_default());
     connect::Schema::new(schema.name(id).unwrap_or_default(), fields.collect(), names)
 }

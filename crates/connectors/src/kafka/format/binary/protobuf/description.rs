@@ -4,8 +4,8 @@ use prost_types::field_descriptor_proto::Type;
 
 use super::schema::{Field, Id, Kind, Meaning, Schema};
 use crate::kafka::format::columns::{Column, Columns};
-use crate::kafka::format::connect;
 use crate::kafka::format::logical::VARIABLE_SCALE;
+use crate::kafka::format::{connect, path};
 
 /// Describes a row or a key.
 pub fn describe(schema: &Schema, id: Id, columns: &Columns) -> connect::Schema {
@@ -14,7 +14,15 @@ pub fn describe(schema: &Schema, id: Id, columns: &Columns) -> connect::Schema {
         [column] if message.meaning != Meaning::Record => matcher.values[column] = Some(Kind::Message(id)),
         _ => message.fields.iter().for_each(|field| _ = matcher.offer(&field.name, field.kind)),
     }
-    let fields = matcher.values.into_iter().zip(&columns.all);
+    let nested_fields = |kind: &Kind, path: &str| {
+        let &Kind::Message(id) = kind else { return Vec::new() };
+        let (fields, meaning) = (schema.messages[id].fields.iter(), schema.messages[id].meaning);
+        match meaning {
+            Meaning::MapEntry => fields.skip(1).map(|value| (path::first_name(path), value.kind)).collect(),
+            _ => fields.map(|field| (field.name.clone(), field.kind)).collect(),
+        }
+    };
+    let fields = matcher.follow_paths(nested_fields).into_iter().zip(&columns.all);
     let fields = fields.map(|(kind, column)| kind.map(|kind| field(schema, kind, column)).unwrap_or_default());
     connect::Schema::new("", fields.collect(), message.fields.iter().map(|field| field.name.clone()).collect())
 }

@@ -1,0 +1,28 @@
+# Declarations in place of guesses about Debezium's values
+
+## The problem
+
+[The first design](debezium.md) judged a null array by the size of the row that it replaced, and by a summary of deletions and insertions that might be halves of a change of key. Five cases still gave
+a wrong value: a large array that compaction had removed before the table was created; a flattened change of key without headers; an array of a domain in an old event; and, without schemas, an array of bits
+or a default for NULL. An interval of months was stored as microseconds, as the docs said, with no error.
+
+## Options
+
+None was timed. They differ in what they refuse.
+
+| option | outcome |
+| --- | --- |
+| Refuse `CREATE TABLE` with an array or an interval | Not built. The catalog doesn't show an array that is declared as `jsonb`, a flattened topic, missing schemas, or `interval.handling.mode=string`, which is safe. So messages need a check anyway, and `ADD COLUMN`, `SET` and an attach would each need the refusal too. |
+| Reject every array without `REPLICA IDENTITY FULL` | Not built. Arrays that are never null are right. |
+| **Reject the first message with a value that may be false** (`format/doubts.rs`) | Chosen. One rule covers every way in which a table gets a column or an option. A reject is decoded again after the declaration, so nothing is lost. |
+
+The lookups of arrays' sizes, the 16,384 remembered halves, and the time at which a table began are gone. Three facts are still remembered: that Debezium writes the topic, that a column has had a placeholder,
+and that one has had a large value. The last is for what can't be rejected outright: a NULL `numeric` in an ordinary table, and a null array from an unknown producer.
+
+The price is one option for a table whose arrays are small and sometimes NULL, and one for each table without schemas.
+
+## Stored tables
+
+The catalog shows which tables of events have arrays or intervals, so the migration withholds those columns. It doesn't show whether messages had schemas. To withhold every nullable column would stop ordinary
+tables, and so would a wait for the brokers. So each partition's last 1,000 offsets are read again before the table goes on (`kafka/upgrade.rs`), while it stays readable. That misses a producer whose settings were
+corrected longer ago, and a topic whose messages have all expired.

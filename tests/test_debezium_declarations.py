@@ -1,0 +1,115 @@
+"""Defaults that may stand for NULL, and intervals without their months: in new tables, and those of format 30."""
+
+from datetime import timedelta
+
+import pytest
+
+from harness import outcome, patiently, refused, until
+from harness.debezium import INT, TEXT, Debezium, struct
+from harness.kafka import Topic
+from harness.releases import release_of_format_30
+
+DURATION = {"type": "int64", "name": "io.debezium.time.MicroDuration"}
+FLOATS = {"type": "array", "items": {"type": "double"}}
+MONTH_MICROS = 2_629_800_000_000
+BARE = Debezium(schemas=False)
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=1)
+
+
+def flattened(type, value):
+    return {"id": 1}, {"schema": struct("db.public.t.Value", {"id": INT, "v": type}), "payload": {"id": 1, "v": value}}
+
+
+@pytest.mark.parametrize(
+    "format, message, headers",
+    [
+        ("debezium-json", BARE.at(1).insert(id=1, v=7), None),
+        ("debezium-json", BARE.at(1).event("r", after={"id": 1, "v": 7}), None),
+        ("upsert-json", ({"id": 1}, {"id": 1, "v": 7, "__op": "c"}), None),
+        ("json", {"id": 1, "v": 7}, {"__debezium.context.taskId": "0"}),
+    ],
+    ids=["insertion", "snapshot", "flattened", "header"],
+)
+def test_without_schemas_a_value_may_be_a_default_until_that_is_declared(cluster, mock, format, message, headers):
+    topic = Topic(cluster, mock, format=format)
+    topic.follow("id int PRIMARY KEY, v int")
+    topic.send(message, headers=headers)
+    with refused("22000", "replace_null_with_default = 'false'"):
+        topic.rows()
+    cluster.sql("ALTER TABLE t SET (replace_null_with_default = 'false')")
+    assert topic.rows() == [(1, 7)]
+
+
+def test_without_schemas_a_null_and_a_column_that_cannot_be_null_need_no_declaration(cluster, mock):
+    topic = Topic(cluster, mock, format="debezium-json")
+    topic.follow("id int PRIMARY KEY, v int NOT NULL, note text")
+    topic.send(BARE.at(1).insert(id=1, v=7, note=None))
+    assert topic.rows() == [(1, 7, None)]
+
+
+@pytest.mark.parametrize(
+    "format, type, message",
+    [
+        ("debezium-json", "interval", Debezium(v=DURATION).insert(id=1, v=MONTH_MICROS)),
+        ("debezium-json", "text", Debezium(v=DURATION).insert(id=1, v=MONTH_MICROS)),
+        ("debezium-json", "interval", BARE.insert(id=1, v=MONTH_MICROS)),
+        ("upsert-json", "interval", flattened(DURATION, MONTH_MICROS)),
+        ("upsert-json", "interval", ({"id": 1}, {"id": 1, "v": MONTH_MICROS})),
+    ],
+    ids=["event", "as text", "bare event", "flattened", "bare flattened"],
+)
+def test_an_interval_as_a_number_needs_its_column_named(cluster, mock, format, type, message):
+    topic = Topic(cluster, mock, format=format, time_unit="us")
+    topic.follow(f"id int PRIMARY KEY, v {type} NOT NULL")
+    topic.send(message)
+    with refused("22000", "interval.handling.mode=string"):
+        topic.rows()
+    cluster.sql("ALTER TABLE t SET (time_unit = 'v=us')")
+    assert cluster.value("SELECT v::interval FROM t") == timedelta(microseconds=MONTH_MICROS)
+
+
+def is_withheld(cluster):
+    with cluster.connect() as connection:
+        return outcome(connection, "SELECT v FROM t").sqlstate == "55000"
+
+
+@pytest.mark.parametrize(
+    "format, type, message",
+    [
+        ("debezium-json", "interval", Debezium(v=DURATION).insert(id=1, v=MONTH_MICROS)),
+        ("debezium-json", "float8[]", Debezium(v=FLOATS).at(1).update(id=1, v=None)),
+        ("debezium-json", "int", BARE.insert(id=1, v=7)),
+        ("upsert-json", "interval", flattened(DURATION, MONTH_MICROS)),
+        ("upsert-json", "float8[]", flattened(FLOATS, None)),
+    ],
+    ids=["interval", "array", "default", "flattened interval", "flattened array"],
+)
+def test_a_value_that_format_30_has_stored_unchecked_is_withheld(launch, mock, format, type, message):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format=format)
+        topic.follow(f"id int PRIMARY KEY, v {type}")
+        topic.send(message)
+        stored = topic.rows()
+        cluster.kill()
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
+    until(lambda: is_withheld(cluster), "the column is withheld")
+    cluster.sql("ALTER TABLE t SET (partial_columns = 'v')")
+    assert topic.rows() == stored
+
+
+def test_an_ordinary_table_of_format_30_goes_on(launch, mock):
+    events = Debezium(n=INT, note=TEXT)
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="debezium-json")
+        topic.follow("id int PRIMARY KEY, n numeric, note text")
+        topic.send(events.at(1).insert(id=1, n=1, note=None))
+        cluster.kill()
+    cluster.start()
+    assert topic.rows() == [(1, 1, None)]
+    topic.send(events.at(2).update(id=1, n=None, note="new"))
+    assert topic.rows() == [(1, None, "new")]

@@ -1,0 +1,107 @@
+"""`field_aliases` with paths to nested fields, in each format."""
+
+import json
+from datetime import date
+from decimal import Decimal
+
+import pytest
+
+from harness import patiently, refused
+from harness.debezium import MILLISECONDS, MONEY, NOON, NOON_MS, OMITTED, TEXT, Debezium, cents, struct
+from harness.kafka import Topic
+from harness.releases import release_of_format_30
+from test_avro import framed, logical, record
+from test_protobuf import frame
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=1)
+
+
+def test_a_path_is_followed_and_a_field_with_a_dot_goes_first(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="lat=position.lat, city=position.near.city")
+    topic.follow("id int, lat float8, city text")
+    positions = [
+        {"position": {"lat": 1.5, "near": {"city": "a"}}},
+        {"Position": {"LAT": 2.5, "near.city": "b"}},
+        {"position": {"lat": 0}, "position.lat": 3.5},
+        {"position": {"lat": 0}, "lat": 4.5},
+        {"position": {"near": None}},
+        {"position": None},
+        {},
+    ]
+    topic.send(*({"id": id} | it for id, it in enumerate(positions)))
+    assert [row[1:] for row in topic.rows()] == [(1.5, "a"), (2.5, "b"), (3.5, None), (4.5, None), *[(None, None)] * 3]
+    topic.send({"id": 9, "position": [1.5]})
+    with refused("22000", "no object"):
+        topic.rows()
+
+
+def test_one_field_goes_to_all_its_columns(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="copy=id, a=p.x, b=p.x, customer=customer.name")
+    topic.follow("id int, copy text, p jsonb, a int, b int, customer text")
+    topic.send({"id": 1, "p": {"x": 2}, "customer": {"name": "Ana"}}, {"id": 2, "customer": "Bo"})
+    assert topic.rows() == [(1, "1", {"x": 2}, 2, 2, "Ana"), (2, "2", None, None, None, "Bo")]
+
+
+def test_a_path_is_followed_in_the_key_of_an_upsert(cluster, mock):
+    topic = Topic(cluster, mock, format="upsert-json", field_aliases="id=user.id, n=counts.n")
+    topic.follow("id int PRIMARY KEY, n int")
+    topic.send(*(({"user": {"id": id}}, {"counts": {"n": -id}}) for id in (1, 2)), ({"user": {"id": 1}}, None))
+    assert topic.rows() == [(2, -2)]
+
+
+def test_a_path_leads_into_debeziums_structures_and_documents(cluster, mock):
+    events = Debezium(s=struct("s", {"at": MILLISECONDS, "price": MONEY}), doc=TEXT | {"name": "io.debezium.data.Json"})
+    topic = Topic(cluster, mock, format="debezium-json", field_aliases="at=s.at, price=s.price, lat=doc.position.lat")
+    topic.follow("id int PRIMARY KEY, at timestamp, price numeric, lat float8")
+    nested = {"at": NOON_MS, "price": cents(150)}
+    topic.send(events.at(1).insert(id=1, s=None, doc=json.dumps({"position": {"lat": 1.5}})))
+    topic.send(events.at(2).update(id=1, s=nested, doc=OMITTED), events.at(3).insert(id=2, s=None, doc="{}"))
+    assert topic.rows() == [(1, NOON, Decimal("1.50"), 1.5), (2, None, None, None)]
+
+
+def test_a_path_is_followed_in_avro(cluster, mock, registry):
+    inner = record("Inner", day=logical("int", "date"), raw="bytes", tags={"type": "map", "values": "bytes"})
+    schema, aliases = record(id="int", inner=["null", inner]), "day=inner.day, raw=inner.raw, tag=inner.tags.a"
+    topic = Topic(cluster, mock, format="avro", schema_registry=registry.url, field_aliases=aliases)
+    topic.follow("id int, day date, raw bytea, tag bytea")
+    values = [{"day": date(2026, 5, 1), "raw": b"\0\xff", "tags": {"a": b"\1"}}, None]
+    topic.send(*(framed(registry, schema, {"id": id, "inner": it}) for id, it in enumerate(values)))
+    assert topic.rows() == [(0, date(2026, 5, 1), b"\0\xff", b"\1"), (1, None, None, None)]
+
+
+def test_a_path_is_followed_in_protobuf(cluster, mock, registry):
+    text = 'syntax = "proto3"; message Row { int32 id = 1; Inner inner = 2; } message Inner { bytes raw = 1; }'
+    topic = Topic(cluster, mock, format="protobuf", schema_registry=registry.url, field_aliases="raw=inner.raw")
+    topic.follow("id int, raw bytea")
+    topic.send(*(frame(registry, text) + b"\0" + it for it in (b"\x08\1\x12\3\x0a\1\xff", b"\x08\2")))
+    assert topic.rows() == [(1, b"\xff"), (2, None)]
+
+
+@pytest.mark.parametrize("parent", ["", ", position jsonb"], ids=["unread", "a column"])
+def test_a_column_that_is_given_a_path_lacks_its_older_values(cluster, mock, parent):
+    topic = Topic(cluster, mock)
+    topic.follow(f"id int, lat float8, fresh int {parent}")
+    topic.send({"id": 1, "position": {"lat": 1.5}})
+    cluster.sql("ALTER TABLE t SET (field_aliases = 'lat=position.lat, fresh=other.fresh')")
+    assert cluster.value("SELECT fresh FROM t") is None
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT lat FROM t")
+    assert cluster.sql("REFRESH TABLE t", "SELECT lat FROM t") == [(1.5,)]
+
+
+@pytest.mark.parametrize("parent", ["", ", position jsonb"], ids=["unread", "a column"])
+def test_the_nulls_that_format_30_has_stored_for_a_path_are_withheld(launch, mock, parent):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, field_aliases="lat=position.lat, n=a.b")
+        topic.follow(f"id int, lat float8, n int {parent}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(lat) FROM t")
+        topic.send({"id": 1, "position": {"lat": 1.5}, "a.b": 2})
+        cluster.kill()
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT id, n FROM t") == [(1, 2)]
+    with refused("55000", "REFRESH TABLE"):
+        patiently(cluster.sql, "SELECT * FROM v")
+    assert cluster.sql("REFRESH TABLE t", "SELECT * FROM v") == [(1.5,)]
