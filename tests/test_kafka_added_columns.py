@@ -31,12 +31,11 @@ def test_a_column_that_lacks_expired_values_is_not_served(launch, mock, key, was
             cluster.start()
             until(lambda: is_readable(cluster, "SELECT n FROM t"), "that release serves the NULL")
             cluster.kill()
-    for _ in range(2):
-        cluster.start()
+    for start in cluster.start, topic.restart:
+        start()
         with refused("55000", "partial_columns = 'n'"):
             patiently(cluster.sql, "SELECT n FROM t WHERE id = 1")
         assert cluster.value("SELECT sum(id) FROM t") == 3
-        cluster.kill()
 
 
 def test_a_refresh_fills_a_column_that_an_earlier_release_has_added(launch, mock):

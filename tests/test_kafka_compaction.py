@@ -311,7 +311,9 @@ def test_a_transactions_marker_is_no_gap(stack, cluster, mock):
         producer.begin_transaction()
         producer.produce("t", f'{{"n": {n}, "body": "{body}"}}', "1", partition=0)
         producer.commit_transaction()
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text) {mock.source('t', format='upsert-json')}")
+    cluster.sql(
+        f"CREATE TABLE t (id int PRIMARY KEY, n int, body text) {mock.source('t', format='upsert-json', **KEEPS_NULLS)}"
+    )
     assert cluster.sql("SELECT * FROM t") == [(1, 2, "long")]
 
 
