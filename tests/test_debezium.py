@@ -314,12 +314,13 @@ def test_a_null_is_doubted_by_its_type_upstream(stack, upstream, start, cluster,
     upstream.sql(f"CREATE TABLE t (id int PRIMARY KEY, n int, {theirs})")
     settings, options = in_avro(stack, is_avro)
     start(f"id int PRIMARY KEY, n int, {ours}", settings, on_error="skip", **options)
-    for at, (_, _, value) in enumerate(samples):
-        small = {4: "B'1'::bit(20000)", 5: "1"}
-        values = ", ".join(value if other == at else small.get(other, "'{}'") for other in range(len(samples)))
-        upstream.sql(f"INSERT INTO t VALUES ({at}, 0, {values})")
-    reasons = rejects_after(cluster, upstream, "UPDATE t SET n = 1")
-    assert [re.search(r'column "c(.)": .* may not be NULL', reason)[1] for reason in reasons[:6]] == list("012345")
+    # A NULL is doubted in any array, and in the other two once they have been large.
+    order, small, changes = [0, 1, 2, 3, 5, 4], [*["'{}'"] * 4, "NULL", "1"], []
+    for at in order:
+        values = ", ".join([*small[:at], samples[at][2], *small[at + 1 :]])
+        changes += [f"INSERT INTO t VALUES ({at}, 0, {values})", f"UPDATE t SET n = 1 WHERE id = {at}"]
+    *reasons, _ = rejects_after(cluster, upstream, *changes)
+    assert [int(re.search(r'column "c(.)": .* may not be NULL', reason)[1]) for reason in reasons] == order
 
 
 def test_a_deletion_whose_key_is_made_up_or_shared_leaves_a_reject(upstream, start, cluster):

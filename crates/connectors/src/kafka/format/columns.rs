@@ -6,7 +6,6 @@ use seamline_sql::{Target, Type};
 
 use super::options::Declared;
 use super::path;
-use super::record::Reason;
 
 pub struct Column {
     pub name: String,
@@ -109,7 +108,7 @@ impl<'a, T: Clone> Matcher<'a, T> {
 
     /// Each column's field, which may be nested. See [`path::follow`].
     pub fn follow_paths(self, fields: impl Fn(&T, &str) -> Vec<(String, T)>) -> Vec<Option<T>> {
-        let (mut values, fields) = (self.values.clone(), |node: &T, path: &str| Ok::<_, Reason>(fields(node, path)));
+        let (mut values, fields) = (self.values.clone(), |node: &T, path: &str| Ok::<_, ()>(fields(node, path)));
         for (column, field, rest) in self.entered() {
             values[column] = path::follow(field, rest, &fields).unwrap_or_default().or(values[column].take());
         }

@@ -1,7 +1,5 @@
 //! Paths to nested fields, such as `position.lat`. A name on the way may have dots itself.
 
-use super::record::Reason;
-
 /// What is left of a path behind a field of this name, in any case. None if it leads elsewhere.
 pub fn behind<'a>(path: &'a str, name: &str) -> Option<&'a str> {
     let (first, rest) = path.split_at_checked(name.len())?;
@@ -10,11 +8,11 @@ pub fn behind<'a>(path: &'a str, name: &str) -> Option<&'a str> {
 }
 
 /// The node that a path leads to from `node`, if there is one. `fields` lists those of a node, given the path from there.
-pub fn follow<T>(
+pub fn follow<T, E>(
     node: T,
     path: &str,
-    fields: &impl Fn(&T, &str) -> Result<Vec<(String, T)>, Reason>,
-) -> Result<Option<T>, Reason> {
+    fields: &impl Fn(&T, &str) -> Result<Vec<(String, T)>, E>,
+) -> Result<Option<T>, E> {
     if path.is_empty() {
         return Ok(Some(node));
     }
