@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import Upstream, known_issue, outcome, patiently, refused, shows_bug, team, until
+from harness import Upstream, outcome, patiently, refused, team, until
 from harness.dumps import dump, restore
-from harness.releases import previous_release
+from harness.releases import previous_release, release_of_format_30
 from test_security import basic
 
 
@@ -97,14 +97,16 @@ def test_a_block_keeps_its_epoch_unless_its_own_right_is_revoked(cluster):
             assert all(ana.execute(query).fetchall() for query in system_views)
 
 
-def test_a_block_goes_by_the_latest_grants_whatever_has_become_of_its_view(cluster):
+def test_a_block_goes_by_the_latest_grants_on_its_view_or_by_none_that_was_revoked(cluster):
     replace, revoke = "CREATE OR REPLACE MATERIALIZED VIEW s.m AS SELECT 2 AS id", "REVOKE SELECT ON {} FROM ana".format
     for changes, may_read in [
         (["REVOKE USAGE ON SCHEMA s FROM ana", "DROP SCHEMA s CASCADE"], False),
         ([replace, "ALTER MATERIALIZED VIEW s.m RENAME TO n", revoke("s.n")], False),
         ([replace, "ALTER SCHEMA s RENAME TO old", revoke("old.m")], False),
-        ([replace, "GRANT SELECT ON s.m TO analysts", revoke("s.m")], True),
-        ([revoke("s.m"), "GRANT SELECT ON s.m TO ana", "DROP SCHEMA s CASCADE"], True),
+        (["GRANT SELECT ON s.m TO analysts", revoke("s.m")], True),
+        ([revoke("s.m"), "GRANT SELECT ON s.m TO ana"], True),
+        ([replace, "GRANT SELECT ON s.m TO analysts", revoke("s.m")], False),
+        ([revoke("s.m"), "GRANT SELECT ON s.m TO ana", "DROP SCHEMA s CASCADE"], False),
     ]:
         cluster.sql("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE MATERIALIZED VIEW s.m AS SELECT 1 AS id")
         cluster.sql("GRANT USAGE ON SCHEMA s TO ana; GRANT SELECT ON s.m TO ana")
@@ -258,19 +260,35 @@ def test_a_subscriber_gets_no_changes_from_before_its_right(cluster, newcomer, g
     assert subscribe("bob", before)[0] >= before
 
 
-def test_a_block_reads_a_dropped_table_after_an_unrelated_revocation(cluster):
+def test_a_block_reads_a_dropped_table_after_grants_and_after_revocations_from_others(cluster):
     ana = team.log_in(cluster, "ana")
     ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
     cluster.sql("DROP TABLE orders", "CREATE TABLE other (n int)", "GRANT SELECT ON other TO analysts")
-    cluster.sql("REVOKE SELECT ON other FROM analysts")
+    team.log_in(cluster, "ana").execute("CREATE VIEW ana.v AS SELECT 1; CREATE OR REPLACE VIEW ana.v AS SELECT 2")
+    cluster.sql("GRANT SELECT ON pay TO bob; REVOKE SELECT ON pay FROM bob;" * 300)
     assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]
+    cluster.sql("REVOKE SELECT ON other FROM analysts")
+    with refused("42501", "start a new transaction"):
+        ana.execute("SELECT * FROM orders")
 
 
-def test_a_block_reads_a_dropped_table_after_any_number_of_revocations(cluster):
+def test_a_block_reads_a_table_that_has_stayed_after_any_number_of_revocations(cluster):
     ana = team.log_in(cluster, "ana")
     ana.execute("BEGIN READ ONLY; SELECT * FROM orders")
-    cluster.sql("DROP TABLE orders", "GRANT SELECT ON pay TO analysts; REVOKE SELECT ON pay FROM analysts;" * 300)
+    cluster.sql("GRANT SELECT ON pay TO analysts; REVOKE SELECT ON pay FROM analysts;" * 300, "DROP TABLE pay")
     assert ana.execute("SELECT * FROM orders").fetchall() == [(1,)]
+
+
+def test_a_revoke_from_a_views_owner_holds_for_a_dropped_table(cluster):
+    cluster.sql("GRANT SELECT ON pay TO bob")
+    bob, ana = team.log_in(cluster, "bob"), team.log_in(cluster, "ana")
+    bob.execute(
+        "CREATE VIEW bob.v AS SELECT * FROM pay; GRANT USAGE ON SCHEMA bob TO ana; GRANT SELECT ON bob.v TO ana"
+    )
+    ana.execute("BEGIN READ ONLY; SELECT * FROM bob.v")
+    cluster.sql("REVOKE SELECT ON pay FROM bob", "DROP TABLE pay CASCADE")
+    with refused("42501"):
+        ana.execute("SELECT * FROM bob.v")
 
 
 def test_no_number_of_dropped_tables_makes_a_block_forget_a_revocation(cluster):
@@ -281,7 +299,7 @@ def test_no_number_of_dropped_tables_makes_a_block_forget_a_revocation(cluster):
     for change in "GRANT {} TO {}", "REVOKE {} FROM {}":
         cluster.sql(change.format("SELECT ON ALL TABLES IN SCHEMA s", ", ".join(roles)))
     cluster.sql("DROP SCHEMA s CASCADE")
-    with refused("72000"):
+    with refused("42501"):
         ana.execute("SELECT * FROM orders")
 
 
@@ -369,16 +387,26 @@ def test_a_view_gives_no_changes_of_the_time_when_its_owner_lacked_the_right(clu
         first_epoch(ana, f"ana.top SINCE {before}")
 
 
-@known_issue("formats before 29 don't record when a right was granted")
-def test_a_grant_of_the_previous_release_opens_no_earlier_changes(launch, monkeypatch):
+@pytest.mark.parametrize("by_way_of_format_30", [False, True])
+def test_a_grant_of_the_previous_release_opens_no_earlier_changes(launch, monkeypatch, by_way_of_format_30):
+    def restart():
+        cluster.kill()
+        cluster.start()
+        patiently(cluster.sql, "FLUSH")
+
     monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
     with previous_release():
         cluster = team.set_up(launch(workers=1), team.TABLES)
     before = first_epoch(cluster.connect(), "pay")
     cluster.sql("DELETE FROM pay", "GRANT SELECT ON pay TO ana")
-    cluster.kill()
-    cluster.start()
-    patiently(cluster.sql, "FLUSH")
-    with shows_bug():
-        subscribe = f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE pay SINCE {before}"
-        assert outcome(team.log_in(cluster, "ana"), subscribe).sqlstate == "72000"
+    if by_way_of_format_30:
+        with release_of_format_30():
+            restart()
+    restart()
+    with refused("72000", "without SINCE"):
+        first_epoch(team.log_in(cluster, "ana"), f"pay SINCE {before}")
+    first_epoch(cluster.connect(), f"pay SINCE {before}")
+    after = first_epoch(team.log_in(cluster, "ana"), "pay")
+    cluster.sql("CREATE TABLE other (n int)", "GRANT SELECT ON other TO ana")
+    restart()
+    first_epoch(team.log_in(cluster, "ana"), f"pay SINCE {after}")

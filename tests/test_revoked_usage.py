@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness import known_issue, outcome, shows_bug, team
+from harness import team
 
 
 @pytest.fixture
@@ -62,12 +62,21 @@ def test_a_block_needs_the_schema_that_its_table_has_moved_to(schemas, drop):
         block.execute("SELECT * FROM live.m")
 
 
-@known_issue("nothing records which schemas a table has passed through")
 @pytest.mark.parametrize("then", ["DROP TABLE next.m", "ALTER TABLE next.m SET SCHEMA public"])
 def test_a_revocation_holds_for_a_moved_table_that_leaves_that_schema_too(schemas, then):
     cluster, block = schemas
     cluster.sql("GRANT USAGE ON SCHEMA next TO ana; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
     cluster.sql("REVOKE USAGE ON SCHEMA next FROM ana", then)
-    told = outcome(block, "SELECT * FROM live.m").sqlstate
-    with shows_bug():
-        assert told == "42501"
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        block.execute("SELECT * FROM live.m")
+
+
+@pytest.mark.parametrize("grantee", ["analysts", "PUBLIC"])
+@pytest.mark.parametrize("then", ["DROP TABLE next.m", "ALTER TABLE next.m SET SCHEMA public"])
+def test_a_revocation_from_a_role_holds_for_a_cursor_on_such_a_table(schemas, grantee, then):
+    cluster, _ = schemas
+    (ana := team.log_in(cluster, "ana")).execute("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM live.m")
+    cluster.sql(f"GRANT USAGE ON SCHEMA next TO {grantee}; DROP TABLE next.m; ALTER TABLE live.m SET SCHEMA next")
+    cluster.sql(f"REVOKE USAGE ON SCHEMA next FROM {grantee}", then)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        ana.execute("FETCH c")

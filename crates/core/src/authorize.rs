@@ -51,6 +51,7 @@ impl Rights<'_> {
             Command::Rename { name, .. }
             | Command::AlterTable { name, .. }
             | Command::SetRateLimit(name, _)
+            | Command::SetSecurityBarrier(name, _)
             | Command::Comment { on: Named::Relation(name), .. } => self.require_control_of(name),
             Command::SetExpiry(id, _) | Command::Cancel(id) | Command::Refresh(id) => self.require_control(*id),
             Command::Truncate { name, restart_identity } => self.catalog.find(name).map_or(Ok(()), |(id, table)| {

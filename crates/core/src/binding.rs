@@ -261,17 +261,12 @@ impl Binding {
         })
     }
 
-    /// Fails if its client has lost `USAGE` of a schema that one of its relations is in by a `later` catalog than it was `bound` to.
-    pub fn check_usage(&self, bound: &Catalog, later: &Catalog) -> Result<()> {
-        for (actor, need) in &self.needs {
-            let Some(usage @ Need::Privileges(schema, _)) = &need.included_usage(later) else { continue };
-            let rights = actor.rights(later)?;
-            rights.require(usage).or_else(|error| match later.has_had_usage(bound, &rights.principal, schema) {
-                true => Err(error),
-                false => Ok(()),
-            })?;
-        }
-        Ok(())
+    /// The same for a statement that goes on reading the catalog that it was `bound` to, although there is a `later` one.
+    pub fn recheck_rights(&self, bound: &Catalog, later: &Catalog) -> Result<()> {
+        self.client.iter().try_for_each(|client| client.rights(later).map(drop))?;
+        self.needs.chunk_by(|one, next| one.0 == next.0).try_for_each(|needs| {
+            bound.require_still(later, &needs[0].0, &Vec::from_iter(needs.iter().map(|(_, need)| need)))
+        })
     }
 
     /// Fails if its client lacks the rights in `catalog`; or with `CONFLICT`, unless all its premises are true there.

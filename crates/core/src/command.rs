@@ -140,6 +140,8 @@ pub enum Command {
     Refresh(RelationId),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
+    /// Sets or resets the option `security_barrier` of the plain view with this name.
+    SetSecurityBarrier(String, Option<bool>),
     /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
     Retain(RelationId, Retention),
     /// Adds an empty schema.

@@ -73,11 +73,6 @@ pub(super) fn inherit(catalog: &Catalog, old: RelationId, id: RelationId, new: &
     comments.chain(set_acl(catalog, to.clone(), catalog.acl(&from).into_owned())).collect()
 }
 
-/// The definition that precedes the drop of an `old` view, for its replacement.
-pub(super) fn succeed(old: RelationId, new: RelationId) -> Definition {
-    Definition::Succeed(Securable::Relation(old), Securable::Relation(new))
-}
-
 pub(super) fn comment(
     catalog: &Catalog,
     object: Securable,

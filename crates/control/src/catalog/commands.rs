@@ -233,6 +233,10 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
             Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
         }
+        Command::SetSecurityBarrier(name, value) => {
+            let id = find(catalog, &name, Noun::PlainView)?;
+            Ok((vec![Definition::SetSecurityBarrier(id, value)], Outcome::default()))
+        }
         Command::Retain(id, asked) => {
             let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::Retain(id, retention))), Outcome::default()))
@@ -274,7 +278,7 @@ pub(crate) fn swap(
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
         let inherited = access::inherit(catalog, old, new, catalog.get(new).expect("just listed"));
-        [vec![access::succeed(old, new), Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
+        [vec![Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
     };
     pairs.map(swap).find(|definitions| !definitions.is_empty()).unwrap_or_default()
 }
@@ -416,9 +420,6 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
         Some(old)
     };
     let (mut definitions, _) = remove(catalog, doomed.into_iter().collect(), false, Vec::new())?;
-    if doomed == Some(old) {
-        definitions.insert(0, access::succeed(old, catalog.next_id()));
-    }
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
     let (created, mut outcome) = create(&after, view, false)?;

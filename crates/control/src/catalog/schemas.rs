@@ -36,8 +36,7 @@ pub(super) fn rename(catalog: &Catalog, schema: String, to: &str) -> Result<Deci
     if catalog.has_schema(to) {
         return Err(taken(to));
     }
-    let succession = Definition::Succeed(Securable::Schema(schema.clone()), Securable::Schema(to.into()));
-    let mut definitions = vec![Definition::SetSchema(to.into(), true), succession];
+    let mut definitions = vec![Definition::SetSchema(to.into(), true)];
     for (id, relation) in catalog.iter().filter(|(_, it)| name::split(&it.name).0 == schema) {
         check_settled(relation)?;
         definitions.push(Definition::Rename(id, name::qualify(to, name::split(&relation.name).1)));

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Catalog;
-use super::access_history::Identity;
 use super::name::split;
-use crate::access::{Acl, Grant, Principal, Privileges, Securable};
+use crate::access::{Acl, Principal, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
 use crate::{Error, RelationId, Result, SqlState};
 
@@ -79,72 +78,6 @@ impl Catalog {
         self.acls.get(object).map_or_else(|| Cow::Owned(object.initial_acl()), |acl| Cow::Borrowed(&**acl))
     }
 
-    /// Its own relations and schemas, with the roles and grants of a `later` catalog. They decide who may go on reading.
-    pub fn with_rights_of(&self, later: &Self) -> Self {
-        let mut catalog = Self { users: later.users.clone(), acls: later.acls.clone(), ..self.clone() };
-        for (id, gone) in self.iter().filter(|(id, it)| later.get(*id).is_none() && it.index().is_none()) {
-            let object = Securable::Relation(gone.view().and_then(|view| view.replaces).unwrap_or(id));
-            let namesake = later.find(&gone.name).map(|(id, _)| Securable::Relation(id));
-            catalog.set_acl(&Securable::Relation(id), &self.acl_in(later, &object, namesake.as_ref()));
-        }
-        for schema in self.schemas().map(|name| Securable::Schema(name.into())) {
-            let acl = self.acl_in(later, &schema, Some(&schema));
-            if acl != later.acl(&schema) {
-                catalog.set_acl(&schema, &acl);
-            }
-        }
-        catalog
-    }
-
-    /// Whether `USAGE` of a schema is or was granted to a principal, or to a role that it has now or had in an `earlier` catalog.
-    pub(crate) fn has_had_usage(&self, earlier: &Self, principal: &Principal, schema: &Securable) -> bool {
-        let (acl, identity) = (self.acl(schema), self.access_history.identity(schema));
-        let roles = [earlier, self].into_iter().flat_map(|it| it.roles_of(principal, true));
-        roles.chain([Principal::Public]).any(|role| {
-            acl.grants.iter().any(|it| it.grantee == role && it.privileges.contains(Privileges::USAGE))
-                || self.access_history.lost_by(&role).any(|(it, _)| *it == identity)
-        })
-    }
-
-    /// Whether it knows of all revocations since an `earlier` catalog. If not, only their owners may read what has been dropped since.
-    pub fn has_revocations_since(&self, earlier: &Self) -> bool {
-        self.access_history.reaches_back_to(&earlier.access_history)
-    }
-
-    /// The list of one of its objects in a `later` catalog, whatever that calls it.
-    ///
-    /// One that has been dropped keeps the grants that were not revoked, on it or on what may have taken its place: its
-    /// `namesake`, any other that had its name, and for a schema any other, as its relations may have moved there.
-    /// A relation also has the grants on that namesake, if their owner is the same.
-    fn acl_in<'a>(&self, later: &'a Self, object: &Securable, namesake: Option<&Securable>) -> Cow<'a, Acl> {
-        let (then, now) = (&self.access_history, &later.access_history);
-        let identity = then.identity(object);
-        if let Some(same) = now.bearer(&identity).filter(|it| later.title(it).is_some()) {
-            return later.acl(same);
-        }
-        let (mut acl, other) = (self.acl(object).into_owned(), namesake.map(|it| now.identity(it)));
-        let may_stand_in = |it: &Identity, name: &str| {
-            let is_alike =
-                it.is_of_schema() == identity.is_of_schema() && (it.is_of_schema() || name == self.own_name(object));
-            is_alike || *it == identity || Some(it) == other.as_ref()
-        };
-        acl.grants.retain(|Grant { grantee, .. }| match now.reaches_back_to(then) {
-            true => !now
-                .lost_by(grantee)
-                .any(|(it, name)| may_stand_in(it, name) && then.lost_by(grantee).all(|(old, _)| old != it)),
-            false => *grantee == acl.owner,
-        });
-        let heir = namesake.filter(|it| matches!(it, Securable::Relation(_))).map(|it| later.acl(it));
-        acl.grants.extend(heir.filter(|it| it.owner == acl.owner).map(|it| it.grants.clone()).unwrap_or_default());
-        Cow::Owned(acl)
-    }
-
-    /// The name of a schema, or that of a relation within its schema.
-    fn own_name<'a>(&'a self, object: &'a Securable) -> &'a str {
-        let relation = if let Securable::Relation(id) = object { self.get(*id) } else { None };
-        relation.map(|it| split(&it.name).1).or(object.schema()).unwrap_or_default()
-    }
-
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).
     pub fn acls(&self) -> impl Iterator<Item = (&Securable, &Acl)> {
         self.acls.iter().map(|(object, acl)| (object, &**acl))
@@ -188,25 +121,6 @@ impl Catalog {
         }
     }
 
-    /// Notes who is to lose or to regain the right to read an object, as it gets this `new` list.
-    pub(super) fn note_revocations(&mut self, object: &Securable, new: &Acl) {
-        let right = match object {
-            Securable::Relation(_) => Privileges::SELECT,
-            Securable::Schema(_) => Privileges::USAGE,
-            _ => return,
-        };
-        // An admin needs no grant.
-        let readers = |acl: &Acl| {
-            let grants = acl.grants.iter().filter(|it| it.privileges.contains(right) && it.grantee != Principal::ADMIN);
-            BTreeSet::from_iter(grants.map(|it| it.grantee.clone()))
-        };
-        let (before, after) = (readers(&self.acl(object)), readers(new));
-        let name = self.own_name(object).to_owned();
-        for grantee in before.symmetric_difference(&after) {
-            Arc::make_mut(&mut self.access_history).note_right(object, &name, grantee, after.contains(grantee));
-        }
-    }
-
     pub(super) fn set_acl(&mut self, object: &Securable, acl: &Acl) {
         match *acl == object.initial_acl() {
             true => Arc::make_mut(&mut self.acls).remove(object),
@@ -216,7 +130,6 @@ impl Catalog {
 
     /// Removes the lists and the comments of an object that is `gone`.
     pub(super) fn forget(&mut self, gone: &Securable) {
-        Arc::make_mut(&mut self.access_history).note_drop(gone);
         let is_gone =
             |object: &Securable| object == gone || gone.schema().is_some() && object.schema() == gone.schema();
         if self.acls.keys().any(&is_gone) {

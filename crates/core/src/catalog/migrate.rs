@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use super::misplanned::may_be_misplanned;
 use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
+use crate::rights::Rights;
 use crate::source::Source;
 use crate::unread_fields::UnreadFields;
-use crate::{RelationId, semantics};
+use crate::{Epoch, RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
 type Step = (u32, fn(&mut Relation));
@@ -47,6 +48,12 @@ const HAS_OWNERS: u32 = 26;
 /// The first format whose release gives no relation a name that is too long.
 const BOUNDS_NAMES: u32 = 28;
 
+/// The first format that is sure to know when each subscriber gained its right. An earlier one may have come from one that didn't.
+const DATES_GRANTS: u32 = 31;
+
+/// Stands for the last epoch that an earlier release has committed, which a catalog doesn't know.
+pub(super) const AT_UPGRADE: Epoch = Epoch(u64::MAX);
+
 impl Catalog {
     /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
     /// can't go on from are queued again.
@@ -58,7 +65,9 @@ impl Catalog {
             Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(self, it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
+        let undated = self.undated_readers(format);
         if steps.is_empty()
+            && undated.is_empty()
             && topics.is_empty()
             && outdated.is_empty()
             && unowned.is_empty()
@@ -68,6 +77,7 @@ impl Catalog {
             return None;
         }
         let mut catalog = self.clone();
+        undated.into_iter().for_each(|(id, name)| catalog.apply(&Definition::NoteReader(id, name, AT_UPGRADE)));
         let shared = Acl::new(Principal::BuiltIn(Role::Writer), Privileges::OF_RELATION);
         unowned.iter().for_each(|view| catalog.set_acl(view, &shared));
         shortened.iter().for_each(|rename| catalog.apply(rename));
@@ -81,6 +91,19 @@ impl Catalog {
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// Each relation that has had subscribers, with each user for whom the upgrade counts as the grant of any right to read it.
+    fn undated_readers(&self, format: u32) -> Vec<(RelationId, String)> {
+        let is_admin = |name: &String| Rights::of(self, Principal::Named(name.clone())).is_admin();
+        let users = self.users.keys().filter(|name| format < DATES_GRANTS && !is_admin(name));
+        users.flat_map(|name| self.retentions.keys().map(|&id| (id, name.clone()))).collect()
+    }
+
+    /// The definitions that date those grants, for the first leader after an upgrade, whose `last` commit has this catalog.
+    pub fn date_grants(&self, last: Epoch) -> impl Iterator<Item = Definition> {
+        let undated = self.new_readers.iter().filter(|(_, first)| **first == AT_UPGRADE);
+        undated.map(move |((id, name), _)| Definition::NoteReader(*id, name.clone(), last))
     }
 
     /// New names for the relations whose own are too long for SQL to spell, as `SET SCHEMA` could once make them.

@@ -12,10 +12,11 @@ use crate::source::UpstreamTypes;
 /// How a followed column of `xml` has its type.
 const FOLLOWED_XML: &str = "upstream_other(142)";
 
-/// Whether a `view`, in a catalog that was stored in this `format`, may have a plan with other rows than its query has.
+/// Whether a `view`, in a catalog that was stored in this `format`, may have a plan with other rows or errors than its query has.
 pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> bool {
     let suspect = || Suspect::new(catalog, view);
-    (format < 25 && ranks_by_a_subquery(&view.plan))
+    (format < 31 && suspect().may_test_hidden_rows())
+        || (format < 25 && ranks_by_a_subquery(&view.plan))
         || ((25..28).contains(&format) && suspect().compares_times_of_day())
         || (format < 29 && {
             let it = suspect();
@@ -45,6 +46,20 @@ impl<'a> Suspect<'a> {
             }
         }
         Self { view, named }
+    }
+
+    /// A test that can fail was pushed into a plain view, and so raised errors for the rows that this hides.
+    fn may_test_hidden_rows(&self) -> bool {
+        let has_fallible_test = |it: &Plan| match it {
+            Plan::Filter(_, test) => test.can_fail(),
+            _ => has_fallible_join_condition(it),
+        };
+        let drops_tested_rows = |it: &Plan| match it {
+            Plan::Filter(input, _) | Plan::Unnest { input, .. } => has(input, &has_fallible_test),
+            Plan::Join { .. } | Plan::RangeJoin(_) => has(it, &has_fallible_test),
+            _ => false,
+        };
+        self.named.iter().any(|it| it.noun() == Noun::PlainView) && has(&self.view.plan, &drops_tested_rows)
     }
 
     /// `localtime - column` was compared with an interval as if a time of day didn't wrap around.
@@ -104,6 +119,17 @@ impl<'a> Suspect<'a> {
     fn may_use(&self, part: &str) -> bool {
         self.view.physical.as_ref().is_none_or(|plan| plan.parts.contains(part))
     }
+}
+
+/// Whether `plan` is a join whose condition can fail, or whose keys can as they are computed.
+fn has_fallible_join_condition(plan: &Plan) -> bool {
+    let (condition, on) = match plan {
+        Plan::Join { condition, on, .. } => (condition, on),
+        Plan::RangeJoin(join) => (&join.condition, &join.on),
+        _ => return false,
+    };
+    let can_fail = |side: usize, column: usize| matches!(plan.inputs()[side], Plan::Project(_, values) if values[column].can_fail());
+    condition.iter().any(Expr::can_fail) || on.iter().any(|&(left, right)| can_fail(0, left) || can_fail(1, right))
 }
 
 /// Ties were broken by a column that only a comparison with `now()` or a subquery had added.

@@ -4,7 +4,6 @@
 //! same order, so all agree on the catalog of every epoch.
 
 mod access;
-mod access_history;
 mod alter;
 mod evolution;
 mod migrate;
@@ -12,6 +11,7 @@ mod misplanned;
 pub mod name;
 mod physical;
 mod relation;
+mod revocation;
 mod shadow;
 mod view;
 
@@ -48,6 +48,8 @@ pub enum Definition {
     NoteRefusal(RelationId, u64),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
+    /// Sets a plain view's [`Sql::security_barrier`].
+    SetSecurityBarrier(RelationId, Option<bool>),
     /// Has a view meet the index candidate at this place in another way. One that is backfilling can't.
     Supply(RelationId, usize, Supply),
     /// Notes the [fraction](crate::index::IndexCandidate::fraction) of the view's index candidate at this place.
@@ -109,8 +111,6 @@ pub enum Definition {
     SetComment(Commented, Option<Arc<str>>),
     /// Adds the schema with this name, or if false removes it. It is then empty.
     SetSchema(String, bool),
-    /// Notes that the first object, which is about to be dropped, lives on as the second: a renamed schema, or a replaced view.
-    Succeed(Securable, Securable),
     /// Advances or restarts the counter of a table's serial columns.
     SetSerialCounter(RelationId, SerialCounter),
     /// Has a relation's changes kept for subscribers.
@@ -170,8 +170,9 @@ pub struct Catalog {
     schemas: Arc<BTreeSet<String>>,
     #[serde(default)]
     acls: Arc<BTreeMap<Securable, Arc<Acl>>>,
+    /// How often each grantee has lost a privilege on a relation or a schema.
     #[serde(default)]
-    access_history: Arc<access_history::AccessHistory>,
+    revocation_counts: Arc<BTreeMap<Principal, u64>>,
     #[serde(default)]
     settings: Arc<BTreeMap<Principal, BTreeMap<String, String>>>,
     #[serde(default)]
@@ -211,7 +212,7 @@ impl Default for Catalog {
             serial_counters: Arc::default(),
             schemas: Arc::default(),
             acls: Arc::default(),
-            access_history: Arc::default(),
+            revocation_counts: Arc::default(),
             settings: Arc::default(),
             comments: Arc::default(),
             users_before: None,
@@ -384,16 +385,11 @@ impl Catalog {
         &self.retentions
     }
 
-    /// The epoch at which a user last gained the right to read a relation, if that had had subscribers by then.
-    pub fn readable_from(&self, id: RelationId, user: &Principal) -> Option<Epoch> {
-        let noted = |role: &Principal| {
-            let Principal::Named(name) = role else { return None };
-            self.new_readers.get(&(id, name.clone())).copied()
-        };
-        // Where a member doesn't inherit the right, format 29 has noted only its role.
-        let may_read = |role: &&Principal| crate::rights::Rights::of(self, (*role).clone()).may_select(id);
-        let roles = self.roles_of(user, false);
-        noted(user).or_else(|| roles.iter().filter(may_read).map(noted).min().flatten().filter(|_| !may_read(&user)))
+    /// The epoch at which a user last gained the right to read a relation, if that had had subscribers by then. The catalog
+    /// is that of the commit at `now`.
+    pub fn readable_from(&self, id: RelationId, user: &Principal, now: Epoch) -> Option<Epoch> {
+        let Principal::Named(name) = user else { return None };
+        self.new_readers.get(&(id, name.clone())).map(|&first| if first == migrate::AT_UPGRADE { now } else { first })
     }
 
     /// The counter of a table's serial columns.
@@ -416,17 +412,13 @@ impl Catalog {
                 Arc::make_mut(&mut self.serial_counters).remove(id);
                 self.forget(&Securable::Relation(*id));
             }
-            Definition::SetSchema(name, true) => {
-                Arc::make_mut(&mut self.schemas).insert(name.clone());
-                Arc::make_mut(&mut self.access_history).note_new_schema(name);
-            }
+            Definition::SetSchema(name, true) => _ = Arc::make_mut(&mut self.schemas).insert(name.clone()),
             Definition::SetSchema(name, false) => {
                 Arc::make_mut(&mut self.schemas).remove(name);
                 self.forget(&Securable::Schema(name.clone()));
             }
-            Definition::Succeed(old, new) => Arc::make_mut(&mut self.access_history).note_succession(old, new),
             Definition::SetAcl(object, acl) => {
-                self.note_revocations(object, acl);
+                self.count_revocations(object, acl);
                 self.set_acl(object, acl);
             }
             Definition::SetSettings(role, all) if all.is_empty() => _ = Arc::make_mut(&mut self.settings).remove(role),
@@ -486,6 +478,10 @@ impl Catalog {
                 self.view_mut(id).state = ViewState::Ready { rows_scanned: 0 };
             }
             Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
+            Definition::SetSecurityBarrier(id, value) => match &mut self.relation_mut(*id).kind {
+                Kind::PlainView(sql) => sql.security_barrier = *value,
+                _ => panic!("{id:?} is not a plain view"),
+            },
             Definition::Rename(id, name) => {
                 let relation = self.relation_mut(*id);
                 relation.name.clone_from(name);
@@ -561,7 +557,10 @@ impl Catalog {
             Definition::SetUser(name, Some(user)) => {
                 drop(Arc::make_mut(&mut self.users).insert(name.clone(), user.clone()));
             }
-            Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
+            Definition::SetUser(name, None) => {
+                Arc::make_mut(&mut self.users).remove(name);
+                Arc::make_mut(&mut self.revocation_counts).remove(&Principal::Named(name.clone()));
+            }
         }
     }
 

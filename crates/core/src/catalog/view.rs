@@ -32,6 +32,9 @@ pub struct Sql {
     /// The columns that the system's relations showed it.
     #[serde(default)]
     pub system_columns: SystemColumns,
+    /// A plain view's option `security_barrier`, if it was given. It is only shown and dumped, as every view is such a barrier.
+    #[serde(default)]
+    pub security_barrier: Option<bool>,
 }
 
 /// The columns that a query sees of the system's relations. Releases add to those, which must not change what a `*` means.

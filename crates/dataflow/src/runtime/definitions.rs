@@ -75,7 +75,7 @@ impl Dataflow {
             | Definition::SetAcl(..)
             | Definition::SetComment(..)
             | Definition::SetSchema(..)
-            | Definition::Succeed(..)
+            | Definition::SetSecurityBarrier(..)
             | Definition::NoteRefusal(..)
             | Definition::SetSerialCounter(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

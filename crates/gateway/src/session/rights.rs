@@ -10,7 +10,6 @@ use seamline_core::rights::Need;
 use seamline_core::{Catalog, Error, Result, SqlState};
 use seamline_sql::Statement;
 
-use super::pin::too_old;
 use super::settings::Settings;
 use super::{Planned, Session};
 
@@ -51,10 +50,7 @@ impl Session {
         match permit {
             None => self.binding_to([]).check_rights(&latest),
             Some(Permit { binding, catalog }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
-            Some(Permit { binding, catalog }) => match binding.check_rights(&catalog.with_rights_of(&latest)) {
-                Err(_) if !latest.has_revocations_since(catalog) => binding.check_rights(&latest).and(Err(too_old())),
-                verdict => verdict.and_then(|()| binding.check_usage(catalog, &latest)),
-            },
+            Some(Permit { binding, catalog }) => binding.recheck_rights(catalog, &latest),
         }
     }
 

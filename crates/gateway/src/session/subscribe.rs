@@ -95,7 +95,7 @@ impl Subscriber {
         let outdated_through = catalog.retentions().get(&self.relation).map(|held| held.outdated_through);
         let is_outdated = catalog.get(self.relation).is_some_and(|relation| relation.visible() != self.columns);
         let (name, principal) = (&self.bound.name, self.actor.login.principal(catalog)?);
-        let reason = match catalog.readable_from(self.relation, &principal) {
+        let reason = match catalog.readable_from(self.relation, &principal, snapshot.epoch()) {
             Some(first) if since < first => format!("\"{principal}\" may read \"{name}\" only from epoch {first} on"),
             _ if since <= snapshot.epoch() && (is_outdated || Some(since) <= outdated_through) => {
                 format!("a subscriber of \"{name}\" may have had other columns at epoch {since}")

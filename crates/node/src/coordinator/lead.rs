@@ -59,7 +59,9 @@ impl Coordinator {
         let (timeline, now) = (entry.timeline, (self.environment.clock)());
         let skipped = entry.commit.as_ref().map(|last| epochs_to_skip(last.barrier_at, now));
         let leader = leader.skipping(skipped.unwrap_or(entry.cluster.epochs_to_skip()));
-        let leader = leader.replanning(replan(&catalogs.last(), self.bind));
+        let stored = catalogs.last();
+        let grants = entry.commit.iter().flat_map(|last| stored.date_grants(last.epoch));
+        let leader = leader.replanning(replan(&stored, self.bind).into_iter().chain(grants).collect());
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));

@@ -417,7 +417,8 @@ impl<'a> Binder<'a> {
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
                     relation.index().into_iter().for_each(|index| self.need(Need::on(index.on, Privileges::SELECT)));
-                    Explain::View(relation, options.figures())
+                    let figures = self.permitted_figures(&relation, options.figures())?;
+                    Explain::View(relation, figures)
                 }
                 _ => unreachable!("nothing else is parsed after EXPLAIN"),
             }),
@@ -426,7 +427,8 @@ impl<'a> Binder<'a> {
                     (self.materialized(name)?.clone(), self.context.catalog.find(&self.own_name(name)?));
                 found.iter().for_each(|(id, _)| self.need(Need::on(*id, Privileges::SELECT)));
                 let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
-                Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
+                let figures = self.permitted_figures(&view, measured.unwrap_or(options.figures()))?;
+                Statement::Explain(Explain::View(view, figures))
             }
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?)?),
             Syntax::ShowCreateFunction(name) => Statement::Query(self.show_create(self.existing_function(name)?)?),
@@ -462,6 +464,7 @@ impl<'a> Binder<'a> {
             | Syntax::SetRetention { name, if_exists: true, .. }
             | Syntax::Transfer { name, if_exists: true, .. }
             | Syntax::SetRateLimit { name, if_exists: true, .. }
+            | Syntax::SetSecurityBarrier { name, if_exists: true, .. }
                 if self.find_exactly(&self.own_name(name)?).is_none() =>
             {
                 Statement::Command(Command::Together(Vec::new()))
@@ -501,6 +504,9 @@ impl<'a> Binder<'a> {
                 let names = names.iter().map(|name| self.own_name(name));
                 let names = names.filter(|name| !(*if_exists && lacks_schema(name))).collect::<Result<_>>()?;
                 Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
+            }
+            Syntax::SetSecurityBarrier { name, if_exists: _, value } => {
+                Statement::Command(Command::SetSecurityBarrier(self.own_name(name)?, *value))
             }
             Syntax::SetRateLimit { name, if_exists: _, limit } => {
                 Statement::Command(Command::SetRateLimit(self.own_name(name)?, *limit))

@@ -44,6 +44,8 @@ impl<'a> Binder<'a> {
             let vars = table.vars();
             let rel = table.rel.break_ties(&mut self.ids, &vars, Ties::Everywhere);
             table.rel = rel.project(keep(vars)).fenced(&mut self.ids, true);
+        } else {
+            table.rel = table.rel.behind_security_barrier(&mut self.ids);
         }
         let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
         if view.evolution.version == 0 && !sql.is_materialized {

@@ -197,7 +197,10 @@ pub fn parameters(function: &Relation) -> String {
 /// The statement that would create a view again, given its query, and its time zone if that is to be named.
 pub fn view_statement(view: &Relation, query: &str, zone: Option<&str>) -> String {
     let (noun, name) = (view.noun().to_string().to_uppercase(), quote_relation(&view.name));
-    let with = zone.map(|zone| format!(" WITH (timezone = {})", quote_string(zone))).unwrap_or_default();
+    let barrier = view.sql().and_then(|sql| sql.security_barrier).map(|it| format!("security_barrier = {it}"));
+    let options =
+        Vec::from_iter(zone.map(|zone| format!("timezone = {}", quote_string(zone))).into_iter().chain(barrier));
+    let with = if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) };
     format!("CREATE {noun} {name} ({}){with} AS\n{query}", columns(view, view.visible()))
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use arrow::array::AsArray;
 use datafusion::sql::sqlparser::ast::{
     ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
 };
@@ -15,10 +16,13 @@ use seamline_core::{Error, Result, SqlState};
 
 use super::{Alteration, Destination, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::{INVALID_TABLE_DEFINITION, unsupported};
+use crate::value::Type;
 
 /// The first words of a column's options.
 const COLUMN_OPTIONS: &[&str] =
     &["check", "collate", "default", "generated", "not", "null", "primary", "references", "unique"];
+
+const SECURITY_BARRIER: &str = "security_barrier";
 
 impl NewColumn {
     /// The error for a `DEFAULT` beside another, or beside a serial number.
@@ -167,14 +171,9 @@ impl Reader<'_> {
 
     pub(super) fn create_view(&mut self, noun: Noun, replace: bool) -> Result<Syntax> {
         let (if_not_exists, name, columns) = (!replace && self.eat("if not exists"), self.name()?, self.column_list()?);
-        let mut zone = None;
-        if self.word(2).as_deref() == Some("timezone") && self.eat("with") {
-            let [(_, Secret(name))] = <[_; 1]>::try_from(self.source_options()?)
-                .map_err(|_| unsupported("a view's options other than timezone"))?;
-            zone = Some(name);
-        }
+        let (zone, security_barrier) = if self.eat("with") { self.view_options(noun)? } else { (None, None) };
         if !self.eat("as") {
-            if matches!(self.word(0).as_deref(), Some("with" | "using" | "tablespace")) {
+            if matches!(self.word(0).as_deref(), Some("using" | "tablespace")) {
                 self.no_more("CREATE VIEW")?;
             }
             return Err(self.unexpected());
@@ -185,7 +184,51 @@ impl Reader<'_> {
         if !(noun == Noun::MaterializedView && self.eat("with no data")) {
             self.with_data()?;
         }
-        Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, zone, query, at }))
+        Ok(Syntax::CreateView(NewView {
+            name,
+            noun,
+            if_not_exists,
+            replace,
+            columns,
+            zone,
+            security_barrier,
+            query,
+            at,
+        }))
+    }
+
+    /// `(timezone = 'name', security_barrier [= boolean])`, each of which may be missing.
+    fn view_options(&mut self, noun: Noun) -> Result<(Option<String>, Option<bool>)> {
+        let (mut zone, mut security_barrier, mut seen) = (None, None, BTreeSet::new());
+        self.with(|parser| parser.expect_token(&Token::LParen))?;
+        while seen.is_empty() || self.parser.consume_token(&Token::Comma) {
+            let name = self.identifier()?;
+            let value = if self.parser.consume_token(&Token::Eq) { self.value()? } else { "true".into() };
+            let invalid = |problem: &str| SqlState::INVALID_ARGUMENT.error(format!("option \"{name}\" {problem}"));
+            match &*name {
+                _ if seen.contains(&name) => return Err(invalid("is given more than once")),
+                "timezone" => zone = Some(value),
+                SECURITY_BARRIER if noun == Noun::PlainView => {
+                    let parsed = Type::Boolean.parse([Some(&*value)]).map_err(|_| invalid("must be true or false"))?;
+                    security_barrier = Some(parsed.as_boolean().value(0));
+                }
+                _ => return Err(unsupported(format!("the option {name} of a {noun}"))),
+            }
+            seen.insert(name);
+        }
+        self.with(|parser| parser.expect_token(&Token::RParen)).map(|_| (zone, security_barrier))
+    }
+
+    /// What follows `ALTER VIEW name SET`, or else `RESET`: the new value of the one option that can change.
+    fn altered_security_barrier(&mut self, is_set: bool) -> Result<Option<bool>> {
+        if is_set {
+            if let (None, value) = self.view_options(Noun::PlainView)? {
+                return Ok(value);
+            }
+        } else if self.column_list()?.iter().all(|option| fold(option) == SECURITY_BARRIER) {
+            return Ok(None);
+        }
+        Err(unsupported("a change of a view's option other than security_barrier"))
     }
 
     pub(super) fn refresh(&mut self) -> Result<Syntax> {
@@ -288,6 +331,12 @@ impl Reader<'_> {
         } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("reset") {
             let changes = self.column_list()?.iter().map(|option| (fold(option), None)).collect();
             return change_options(name, if_exists, changes);
+        } else if noun == Noun::PlainView
+            && self.parser.peek_nth_token_ref(1).token == Token::LParen
+            && let is_set = self.eat("set")
+            && (is_set || self.eat("reset"))
+        {
+            return Ok(Syntax::SetSecurityBarrier { name, if_exists, value: self.altered_security_barrier(is_set)? });
         } else if self.eat("owner to") {
             return Ok(Syntax::Transfer { name, noun, if_exists, to: Destination::Owner(self.role_name()?) });
         } else if self.eat("set schema") {

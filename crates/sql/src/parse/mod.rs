@@ -182,6 +182,11 @@ pub enum Syntax {
         if_exists: bool,
         cascade: bool,
     },
+    SetSecurityBarrier {
+        name: ObjectName,
+        if_exists: bool,
+        value: Option<bool>,
+    },
     SetRateLimit {
         name: ObjectName,
         if_exists: bool,
@@ -226,6 +231,7 @@ pub struct NewView {
     pub columns: Vec<Ident>,
     /// The time zone that it names in place of the session's.
     pub zone: Option<String>,
+    pub security_barrier: Option<bool>,
     pub query: Box<ast::Query>,
     /// Where the query is in the text.
     pub at: Range<usize>,

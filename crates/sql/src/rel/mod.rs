@@ -23,6 +23,7 @@ mod range_join;
 mod reach;
 mod reduce;
 mod redundant;
+mod security_barrier;
 mod small_groups;
 mod ties;
 mod tolerances;
@@ -308,7 +309,8 @@ impl Rel {
     }
 
     /// The same rows, behind a fence: nothing that can fail is moved beneath it.
-    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives.
+    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it `is_stored`, it is removed as tests
+    /// are pushed down.
     pub fn fenced(self, ids: &mut Ids, is_stored: bool) -> Self {
         let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
         Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, is_stored }

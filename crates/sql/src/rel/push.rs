@@ -90,6 +90,10 @@ impl Rel {
             Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored } => {
                 let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
                 let below = Vec::from_iter(tests.extract_if(.., may_cross));
+                // No later pass moves a test beneath a projection, so such a fence has done its work.
+                if is_fence && !is_stored && matches!(*input, Self::Project(..)) {
+                    return input.push(below).filter(tests);
+                }
                 let is_stored = is_stored && below.is_empty();
                 Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows, is_stored }
             }

@@ -285,7 +285,16 @@ impl<'a> Binder<'a> {
         let (is_materialized, zone) = (self.in_view, self.zones.literals.clone());
         let listed = self.system_reads.drain(..).map(|it| (it.name, it.columns));
         let system_columns = SystemColumns::Listed(Arc::new(listed.collect()));
-        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone, system_columns };
+        let sql = Sql {
+            text,
+            references,
+            enum_labels,
+            in_default_collation,
+            is_materialized,
+            zone,
+            system_columns,
+            security_barrier: view.security_barrier,
+        };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {

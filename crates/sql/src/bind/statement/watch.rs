@@ -1,8 +1,9 @@
-//! `SUBSCRIBE`, `VERIFY` and `LOCK`, which look at stored relations as a whole.
+//! `SUBSCRIBE`, `VERIFY`, `EXPLAIN` and `LOCK`, which look at stored relations as a whole.
 
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::access::Privileges;
 use seamline_core::catalog::{Noun, Relation, Sql};
+use seamline_core::cluster::Figures;
 use seamline_core::rights::Need;
 use seamline_core::{Epoch, Result, SqlState};
 
@@ -40,6 +41,16 @@ impl Binder<'_> {
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
         let guarded = (0..fields.len()).filter(|&at| fields[at].ty.has_jsonb() && self.has_other_key_order()).collect();
         Ok(Subscription { relation: id, columns: relation.visible(), since, fields, guarded })
+    }
+
+    /// The `wanted` figures for the `EXPLAIN` of a view; or none if, through plain views, it reads what the client may not.
+    /// They would count the hidden rows that pass a test of the client's choice.
+    pub(in crate::bind) fn permitted_figures(&self, view: &Relation, wanted: Figures) -> Result<Figures> {
+        let rights = self.context.actor.rights(self.context.catalog)?;
+        let is_named = |id| view.sql().is_some_and(|sql| sql.references.iter().any(|it| it.relation == id));
+        let is_hidden = |id| view.index().is_none() && !is_named(id) && !rights.may_select(id);
+        let scanned = view.view().map(|it| it.plan.upstream()).unwrap_or_default();
+        Ok(if scanned.into_iter().any(is_hidden) { Figures::None } else { wanted })
     }
 
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`, in a transaction that reads one epoch. Nothing can take its tables from it anyway.

@@ -63,6 +63,9 @@ pub fn options(relation: &Relation, rejects_of: Option<&Relation>) -> Option<Str
         options.extend((!zones.is_empty()).then(|| ("retention_timezone".into(), zones.join(", "))));
     }
     options.extend(relation.sql().and_then(|sql| sql.zone.clone()).map(|zone| ("timezone".into(), zone)));
+    options.extend(
+        relation.sql().and_then(|sql| sql.security_barrier).map(|it| ("security_barrier".into(), it.to_string())),
+    );
     options.extend(rejects_of.map(|table| (REJECTS_OF.into(), quote_qualified(&table.name))));
     let all = array::join(options.iter().map(|(name, value)| Some(format!("{name}={value}"))));
     all.ok().filter(|_| !options.is_empty())

@@ -69,7 +69,10 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
                 .filter(|it| is_shown(it.schema) && !(is_dumped && it.relation.is_some_and(dump::omits)));
             let options = |class: &Class| {
                 let rejects_of = class.id.and_then(|id| catalog.get(*rejects.get(&id)?));
-                let options = dump::options(class.relation.filter(|_| is_dumped)?, rejects_of.map(|it| &**it))?;
+                let options = match class.relation? {
+                    relation if is_dumped => dump::options(relation, rejects_of.map(|it| &**it))?,
+                    view => format!("{{security_barrier={}}}", view.sql()?.security_barrier?),
+                };
                 Some(row![reloptions: options])
             };
             shown

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::write::Writer;
 
 /// The names of the fields that released formats have, and that are no longer read.
-const RETIRED: &[&str] = &["revocations"];
+const RETIRED: &[&str] = &["revocations", "access_history"];
 
 /// What a value is. Each says what the number in its head means, and what follows that.
 #[derive(Clone, Copy, Debug, PartialEq)]
