@@ -12,7 +12,12 @@ use crate::scalar::Ids;
 impl Rel {
     /// This query of a plain view, behind a fence if it needs one.
     pub fn behind_security_barrier(self, ids: &mut Ids) -> Self {
-        if self.may_expose_hidden_rows() { self.fenced(ids, false) } else { self }
+        match self {
+            _ if !self.may_expose_hidden_rows() => self,
+            Self::Project(..) => self.fenced(ids, false),
+            // Only a fence around a projection is removed later.
+            _ => self.extend(Vec::new()).fenced(ids, false),
+        }
     }
 
     /// Whether a test that can fail, if it were pushed down, might be run on a row that this goes on to drop.
@@ -21,6 +26,7 @@ impl Rel {
         match self {
             // No such test gets into these.
             Self::Sort { .. } | Self::Recursion(_) => false,
+            Self::Aggregate { keys, .. } if keys.is_empty() => false,
             // It would follow this filter's own tests, and see only the rows that pass them: see `Scalar::all`.
             Self::Filter(input, _) => !matches!(**input, Self::Scan(..)),
             Self::Join { .. } | Self::Unnest(..) => true,
