@@ -21,6 +21,7 @@ pub mod login;
 pub mod memory;
 pub mod ones;
 pub mod plan;
+mod revocation;
 pub mod rights;
 pub mod seed;
 pub mod semantics;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::Catalog;
 use super::name::split;
-use crate::access::{Acl, Principal, Securable};
+use crate::access::{Acl, Principal, Privileges, Securable};
 use crate::user::{FIRST_ADMIN, Role, User};
 use crate::{Error, RelationId, Result, SqlState};
 
@@ -78,6 +78,21 @@ impl Catalog {
         self.acls.get(object).map_or_else(|| Cow::Owned(object.initial_acl()), |acl| Cow::Borrowed(&**acl))
     }
 
+    /// The same catalog with the users, groups and memberships of a `later` one.
+    pub(crate) fn with_users_of(&self, later: &Self) -> Self {
+        Self { users: later.users.clone(), ..self.clone() }
+    }
+
+    /// The same catalog with the owners and grants of a `later` one too.
+    pub(crate) fn with_rights_of(&self, later: &Self) -> Self {
+        Self { acls: later.acls.clone(), ..self.with_users_of(later) }
+    }
+
+    /// How often a grantee has lost a privilege on a relation or a schema.
+    pub(crate) fn revocation_count(&self, grantee: &Principal) -> u64 {
+        self.revocation_counts.get(grantee).copied().unwrap_or(0)
+    }
+
     /// The lists that differ from their objects' [initial ones](Securable::initial_acl).
     pub fn acls(&self) -> impl Iterator<Item = (&Securable, &Acl)> {
         self.acls.iter().map(|(object, acl)| (object, &**acl))
@@ -118,6 +133,23 @@ impl Catalog {
             Securable::FutureRelations(role, _) | Securable::FutureSchemas(role) => {
                 Some(format!("the default privileges of role {role}"))
             }
+        }
+    }
+
+    /// Counts a revocation for each grantee that is to lose a privilege on an object, as that gets this `new` list.
+    pub(super) fn count_revocations(&mut self, object: &Securable, new: &Acl) {
+        if !matches!(object, Securable::Relation(_) | Securable::Schema(_)) {
+            return;
+        }
+        let held = |acl: &Acl, grantee: &Principal| {
+            Privileges::from_iter(acl.grants.iter().filter(|it| it.grantee == *grantee).map(|it| it.privileges))
+        };
+        let old = self.acl(object).into_owned();
+        // An admin needs no grant, and loses those on each new object to its creator.
+        let grantees =
+            BTreeSet::from_iter(old.grants.iter().map(|it| &it.grantee).filter(|it| **it != Principal::ADMIN));
+        for grantee in grantees.into_iter().filter(|it| !held(new, it).contains(held(&old, it))) {
+            *Arc::make_mut(&mut self.revocation_counts).entry(grantee.clone()).or_default() += 1;
         }
     }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use super::misplanned::may_be_misplanned;
 use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
-use crate::rights::Rights;
 use crate::source::Source;
 use crate::unread_fields::UnreadFields;
 use crate::{Epoch, RelationId, semantics};
@@ -95,7 +94,7 @@ impl Catalog {
 
     /// Each relation that has had subscribers, with each user for whom the upgrade counts as the grant of any right to read it.
     fn undated_readers(&self, format: u32) -> Vec<(RelationId, String)> {
-        let is_admin = |name: &String| Rights::of(self, Principal::Named(name.clone())).is_admin();
+        let is_admin = |name: &String| self.roles_of(&Principal::Named(name.clone()), true).contains(&Principal::ADMIN);
         let users = self.users.keys().filter(|name| format < DATES_GRANTS && !is_admin(name));
         users.flat_map(|name| self.retentions.keys().map(|&id| (id, name.clone()))).collect()
     }

@@ -11,7 +11,6 @@ mod misplanned;
 pub mod name;
 mod physical;
 mod relation;
-mod revocation;
 mod shadow;
 mod view;
 
@@ -170,7 +169,7 @@ pub struct Catalog {
     schemas: Arc<BTreeSet<String>>,
     #[serde(default)]
     acls: Arc<BTreeMap<Securable, Arc<Acl>>>,
-    /// How often each grantee has lost a privilege on a relation or a schema.
+    /// See [`Self::revocation_count`].
     #[serde(default)]
     revocation_counts: Arc<BTreeMap<Principal, u64>>,
     #[serde(default)]

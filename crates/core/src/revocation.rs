@@ -5,20 +5,17 @@
 //! only as long as nothing at all has been revoked from the roles that rely on them. A counter for each grantee tells that.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use super::Catalog;
-use super::name::split;
-use crate::access::{Acl, Principal, Privileges, Securable};
+use crate::access::{Principal, Securable};
+use crate::catalog::name::split;
 use crate::login::Actor;
 use crate::rights::{Need, Rights, denied};
-use crate::{RelationId, Result};
+use crate::{Catalog, RelationId, Result};
 
 impl Catalog {
     /// Fails unless the `needs` that an `actor` has in this catalog are still met, now that there is a `later` one.
     pub(crate) fn require_still(&self, later: &Self, actor: &Actor, needs: &[&Need]) -> Result<()> {
-        let with_earlier_grants = Self { users: later.users.clone(), ..self.clone() };
-        let with_later_grants = Self { acls: later.acls.clone(), ..with_earlier_grants.clone() };
+        let (with_earlier_grants, with_later_grants) = (self.with_users_of(later), self.with_rights_of(later));
         let (earlier, present) = (actor.rights(&with_earlier_grants)?, actor.rights(&with_later_grants)?);
         for need in needs {
             let objects = self.objects_of(need);
@@ -79,31 +76,13 @@ impl Catalog {
 
     /// One of the roles whose grants a principal relies on, if a privilege has been revoked from it by a `later` catalog.
     fn revoked_role(&self, later: &Self, principal: Principal) -> Option<Principal> {
-        let state = |catalog: &Self, role: &Principal| {
-            (catalog.user(role).map(|it| it.id), catalog.revocation_counts.get(role).copied())
-        };
+        let state =
+            |catalog: &Self, role: &Principal| (catalog.user(role).map(|it| it.id), catalog.revocation_count(role));
         // A role that didn't exist had no grants. One that has been dropped has lost them all.
         let is_new = |role: &Principal| matches!(role, Principal::Named(_)) && self.user(role).is_none();
         let mut roles = later.roles_of(&principal, true).into_iter().chain([Principal::Public]);
         let revoked = roles.find(|role| !is_new(role) && state(self, role) != state(later, role));
         // A built-in role reads without any grant.
         revoked.filter(|_| Rights::of(later, principal).role.is_none())
-    }
-
-    /// Counts a revocation for each grantee that is to lose a privilege on an object, as that gets this `new` list.
-    pub(super) fn count_revocations(&mut self, object: &Securable, new: &Acl) {
-        if !matches!(object, Securable::Relation(_) | Securable::Schema(_)) {
-            return;
-        }
-        let held = |acl: &Acl, grantee: &Principal| {
-            Privileges::from_iter(acl.grants.iter().filter(|it| it.grantee == *grantee).map(|it| it.privileges))
-        };
-        let old = self.acl(object).into_owned();
-        // An admin needs no grant, and loses those on each new object to its creator.
-        let grantees =
-            BTreeSet::from_iter(old.grants.iter().map(|it| &it.grantee).filter(|it| **it != Principal::ADMIN));
-        for grantee in grantees.into_iter().filter(|it| !held(new, it).contains(held(&old, it))) {
-            *Arc::make_mut(&mut self.revocation_counts).entry(grantee.clone()).or_default() += 1;
-        }
     }
 }
