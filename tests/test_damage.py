@@ -388,7 +388,7 @@ def with_a_cold_view_in(bucket, launch):
     return cluster, {path for path in paths if not path.endswith("/probe")}
 
 
-@pytest.mark.parametrize("status", [403, 500])
+@pytest.mark.parametrize("status", [400, 403])
 def test_objects_that_a_bucket_refuses_fail_only_their_readers_until_it_relents(stack, launch, status):
     cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
     answer_reads(bucket, status, old.__contains__)
@@ -399,7 +399,9 @@ def test_objects_that_a_bucket_refuses_fail_only_their_readers_until_it_relents(
     assert cluster.value("SELECT count(word) FROM secrets") == 3000
 
 
-@pytest.mark.parametrize(("status", "are_all_affected"), [(403, True), (503, False)], ids=["all are denied", "some are throttled"])
+@pytest.mark.parametrize(
+    ("status", "are_all_affected"), [(403, True), (503, False), (500, False)], ids=["all are denied", "some are throttled", "some fail"]
+)
 def test_an_outage_of_reads_is_not_taken_for_damage(stack, launch, status, are_all_affected):
     cluster, old = with_a_cold_view_in(bucket := stack.enter_context(Bucket()), launch)
     answer_reads(bucket, status, lambda path: are_all_affected or path in old)

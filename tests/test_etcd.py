@@ -1,6 +1,7 @@
 """The leader keeps etcd from filling up, and leaves other programs their recent history."""
 
 import json
+import re
 import signal
 import urllib.request
 
@@ -45,6 +46,17 @@ def test_another_program_keeps_its_recent_history(etcd, launch):
     call("put", value="bmV3")
     commit(launch, etcd, 300)
     assert call("range", revision=revision)["kvs"][0]["value"] == "b2xk"
+
+
+def test_a_refused_compaction_is_shown_to_operators(stack, etcd, launch):
+    """The relay has each compaction ask for revision 127, which is yet to come."""
+    relay = stack.enter_context(Relay(int(etcd.rpartition(":")[2])))
+    relay.change = lambda data: re.sub(rb"(?s)(?<=\0\0\0\0\x02\x08).", b"\x7f", data)
+    cluster = launch(workers=1, meta=f"etcd://{relay.address}/cluster")
+    warning = until(
+        lambda: cluster.value("SELECT error FROM seamline.nodes WHERE is_leader"), "the leader has a warning"
+    )
+    assert "future revision" in warning and "--auto-compaction-retention" in warning
 
 
 def test_a_commits_record_fits_etcd_however_many_views_fail(stack, launch, monkeypatch):

@@ -10,6 +10,7 @@ mod flags;
 mod init;
 mod key;
 mod lock;
+mod logins;
 mod node;
 mod ports;
 mod rebuild;
@@ -21,7 +22,7 @@ mod up;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use seamline_core::memory::Counting;
 
 #[global_allocator]
@@ -56,10 +57,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
+    parse().and_then(run).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+fn parse() -> Result<Command> {
+    let matches = Command::command().get_matches();
+    matches.subcommand().map_or(Ok(()), |(_, command)| logins::refuse(command))?;
+    Ok(Command::from_arg_matches(&matches)?)
 }
 
 fn run(command: Command) -> Result<ExitCode> {

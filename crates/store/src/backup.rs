@@ -169,8 +169,9 @@ fn of_another_history() -> Error {
 
 /// Copies the objects of `commit` that `to` lacks. It also lacks those that it is `known` to have had, and that are damaged.
 async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> Result<Copied> {
-    let survey = || async { futures::try_join!(extents_of(from, commit), from.list_vital(), to.list()) };
-    let (needed, vital, present) = retry_for(TIMEOUT, survey).await?;
+    let survey = || async { futures::try_join!(extents_of(from, commit), to.list()) };
+    let (needed, present) = retry_for(TIMEOUT, survey).await?;
+    let vital = retry_for(TIMEOUT, || from.vital_among(needed.keys().copied().collect())).await?;
     let (vital, present) = (&vital, &BTreeSet::from_iter(present));
     let copied = Copied { needed: needed.len(), ..Copied::default() };
     let copy_one = |(object, extents): (ObjectName, BTreeSet<Extent>)| async move {

@@ -42,7 +42,10 @@ pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use batch::truncator::{Mark, Truncator};
 pub use block::Block;
-pub use bucket::{Bucket, FailedRead, Note, RequestTimes, create_folder, folder_at, forget_store, sync_with_parent};
+pub use bucket::{
+    Bucket, FailedRead, Note, RequestTimes, create_folder, folder_at, forget_store, refreshing_credentials,
+    sync_with_parent,
+};
 pub use bundle::{Bundle, Bundler, Grouping};
 pub use executor::{Class, Executor, Pool, Threads};
 pub use layout::Layout;

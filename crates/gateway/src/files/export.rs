@@ -18,7 +18,7 @@ use seamline_sql::{Field, Lists, Type};
 
 /// The key, among a file's metadata, of the epoch that it was read at.
 const EPOCH_KEY: &str = "seamline.epoch";
-/// A row group that is being encoded takes a 32nd of `--memory`, within these bounds. Each is to fill a part.
+/// A row group that is being encoded takes a 32nd of `--memory`, within these bounds.
 const MIN_ROW_GROUP_BYTES: usize = 6 << 20;
 const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
 /// S3 takes no smaller part of an object, but for the last.
@@ -30,6 +30,7 @@ pub struct Encoder {
     writer: ArrowWriter<Vec<u8>>,
     schema: SchemaRef,
     types: Vec<Type>,
+    row_group_bytes: usize,
 }
 
 impl Encoder {
@@ -46,16 +47,26 @@ impl Encoder {
             .set_offset_index_disabled(true)
             .set_key_value_metadata(epoch.map(|epoch| vec![KeyValue::new(EPOCH_KEY.into(), epoch.to_string())]));
         let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
-        Ok(Self { writer, schema, types: fields.iter().map(|field| field.ty).collect() })
+        let row_group_bytes = (memory::limit() / 32).clamp(MIN_ROW_GROUP_BYTES, MAX_ROW_GROUP_BYTES);
+        Ok(Self { writer, schema, types: fields.iter().map(|field| field.ty).collect(), row_group_bytes })
     }
 
-    /// Returns the next part of the file, if that is large enough by now.
-    pub fn write(&mut self, rows: &RecordBatch) -> Result<Option<Bytes>> {
+    /// The size of each part but the last, which is no larger. R2 refuses parts of different sizes.
+    fn part_bytes(&self) -> usize {
+        (self.row_group_bytes / 2).max(MIN_PART_BYTES)
+    }
+
+    /// Returns the parts of the file that are full by now.
+    pub fn write(&mut self, rows: &RecordBatch) -> Result<Vec<Bytes>> {
         let count = rows.num_rows();
         let step = (count * SLICE_BYTES / bytes_of(rows).max(1)).max(1);
         (0..count).step_by(step).try_for_each(|start| self.write_slice(&rows.slice(start, step.min(count - start))))?;
-        let encoded = self.writer.inner_mut();
-        Ok((encoded.len() >= MIN_PART_BYTES).then(|| std::mem::take(encoded).into()))
+        let (part_bytes, encoded) = (self.part_bytes(), self.writer.inner_mut());
+        if encoded.len() < part_bytes {
+            return Ok(Vec::new());
+        }
+        let rest = encoded.split_off(encoded.len() / part_bytes * part_bytes);
+        Ok(parts_of(std::mem::replace(encoded, rest), part_bytes))
     }
 
     fn write_slice(&mut self, rows: &RecordBatch) -> Result<()> {
@@ -63,17 +74,23 @@ impl Encoder {
         let rows = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
         self.writer.write(&rows).map_err(failed)?;
         let bytes = self.writer.in_progress_size();
-        if bytes >= (memory::limit() / 32).clamp(MIN_ROW_GROUP_BYTES, MAX_ROW_GROUP_BYTES) {
+        if bytes >= self.row_group_bytes {
             self.writer.inner_mut().reserve_exact(bytes + SLICE_BYTES);
             self.writer.flush().map_err(failed)?;
         }
         Ok(())
     }
 
-    /// The last part of the file.
-    pub fn finish(self) -> Result<Bytes> {
-        self.writer.into_inner().map(Bytes::from).map_err(failed)
+    /// The last parts of the file.
+    pub fn finish(self) -> Result<Vec<Bytes>> {
+        let part_bytes = self.part_bytes();
+        Ok(parts_of(self.writer.into_inner().map_err(failed)?, part_bytes))
     }
+}
+
+fn parts_of(encoded: Vec<u8>, part_bytes: usize) -> Vec<Bytes> {
+    let encoded = Bytes::from(encoded);
+    encoded.chunks(part_bytes).map(|part| encoded.slice_ref(part)).collect()
 }
 
 /// A column as other programs read it. A type that Parquet lacks goes as its text.

@@ -75,7 +75,8 @@ impl External {
             }
             let retries = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
             let s3 = AmazonS3Builder::from_env().with_url(&url).with_allow_http(true).with_retry(retries);
-            let s3 = s3.with_http_connector(NoOverwrite).build();
+            let s3 = seamline_store::refreshing_credentials(s3.with_http_connector(NoOverwrite));
+            let s3 = s3.and_then(AmazonS3Builder::build);
             Ok(Root { url, place: Place::Bucket(Arc::new(s3.map_err(|error| invalid(format!("{given}: {error}")))?)) })
         };
         urls.iter().map(root).collect::<Result<_>>().map(Self)

@@ -30,12 +30,14 @@ async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: 
     let mut file = NewFile::create(external, path).await?;
     while let Some(batch) = rows.next(usize::MAX).await? {
         count += batch.num_rows() as u64;
-        let part;
-        (part, encoder) = compute(move || Ok((encoder.write(&batch)?, encoder))).await?;
-        if let Some(part) = part {
+        let parts;
+        (parts, encoder) = compute(move || Ok((encoder.write(&batch)?, encoder))).await?;
+        for part in parts {
             file.append(part).await?;
         }
     }
-    file.append(compute(move || encoder.finish()).await?).await?;
+    for part in compute(move || encoder.finish()).await? {
+        file.append(part).await?;
+    }
     Ok((file, count))
 }

@@ -57,13 +57,13 @@ impl Collector {
 
     /// Lists the bucket, apart from the deletions, which go on while listings are slow or fail.
     async fn keep_listing(&self, listings: &mpsc::Sender<Vec<ObjectName>>) -> Infallible {
-        let mut due = Instant::now() + PAUSE / 2;
+        let (bucket, mut due) = (self.bucket.in_background(), Instant::now() + PAUSE / 2);
         loop {
             sleep_until(due).await;
             let room = listings.reserve().await.expect("the deletions never end");
             let started = Instant::now();
             due = started + PAUSE;
-            match futures::try_join!(self.bucket.list(), self.bucket.list_half_written()) {
+            match futures::try_join!(bucket.list(), bucket.list_half_written()) {
                 Ok((whole, half_written)) => {
                     due = due.max(started + PAUSE_PER_OBJECT * whole.len() as u32);
                     room.send([whole, half_written].concat());
@@ -102,10 +102,10 @@ impl Collector {
                 } else if let Some(commit) = &self.claim.commit
                     && published.borrow().is_none()
                     && Instant::now() >= inherited_due
+                    && let Ok(objects) = listings.try_recv()
                 {
                     inherited_due = Instant::now() + JUDGE_INHERITED_AFTER;
-                    let (named, objects) =
-                        futures::try_join!(backup::objects_of(&self.bucket, commit), self.bucket.list())?;
+                    let named = backup::objects_of(&self.bucket, commit).await?;
                     garbage.condemn_inherited(commit, self.claim.generation, &named, objects);
                 }
                 Ok(())

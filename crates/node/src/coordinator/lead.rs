@@ -300,9 +300,7 @@ impl Coordinator {
 
     async fn watch_log_members(&self) -> Infallible {
         loop {
-            let absentees = self.environment.log.absentees().await.join(", ");
-            let warning = (!absentees.is_empty())
-                .then(|| format!("etcd is short of members, as no answer comes from {absentees}"));
+            let warning = self.environment.log.warning().await;
             let last = std::mem::replace(&mut *self.log_warning.lock(), warning.clone());
             if let (Some(warning), None) = (warning, last) {
                 tracing::warn!("{warning}");

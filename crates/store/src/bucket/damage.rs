@@ -5,20 +5,21 @@
 //! > A read reports damage only if the store has, time and again, singled the object out, and the object has no sound metadata replica.
 //!
 //! It does so by its answers, or by [hanging](super::hangs) on that object alone. Broken connections and throttling are never damage.
+//! Nor is an internal error, which S3 may give for some keys alone, until it has lasted for ten minutes.
 
 use std::collections::BTreeMap;
-use std::error::Error as StdError;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, PutMode, RetryError};
+use object_store::{GetOptions, PutMode};
 use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::failure::Failure;
 use super::hangs::{Received, is_hang};
 use super::hedge::{Attempt, Direction, unhedged};
 use super::{Bucket, METADATA_REPLICAS, OBJECTS, PLACEHOLDER, PROBE, unavailable};
@@ -34,22 +35,41 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GLITCH: Duration = Duration::from_secs(1);
 /// For this long after an object was last found unreadable, one more refusal is proof enough.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// For how long every read of an object must end in an internal error, before that counts as a refusal.
+const INTERNAL_ERRORS_FOR: Duration = Duration::from_secs(600);
 /// A copy that takes longer to read is replaced by its twin.
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The files that have been found unreadable, and when they last were.
+/// What is remembered of the files that can't be read.
 #[derive(Debug, Default)]
-pub(super) struct Unreadable(Mutex<BTreeMap<Path, Instant>>);
+pub(super) struct Unreadable {
+    /// When each was last found unreadable.
+    proven: Mutex<BTreeMap<Path, Instant>>,
+    /// The times of each one's first and last internal error since it was last read.
+    failing: Mutex<BTreeMap<Path, (Instant, Instant)>>,
+}
 
 impl Unreadable {
     fn contains(&self, path: &Path) -> bool {
-        self.0.lock().get(path).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
+        self.proven.lock().get(path).is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
     }
 
     fn insert(&self, path: Path) {
-        let mut files = self.0.lock();
+        let mut files = self.proven.lock();
         files.retain(|_, at| at.elapsed() < REMEMBERED_FOR);
         files.insert(path, Instant::now());
+    }
+
+    /// Notes a failed read, and says whether the store has refused that file, rather than being busy or out of order.
+    fn is_refusal(&self, path: &Path, failure: Failure) -> bool {
+        if failure != Failure::Internal {
+            return failure == Failure::Refused;
+        }
+        let (mut files, now) = (self.failing.lock(), Instant::now());
+        files.retain(|_, (_, last)| last.elapsed() < INTERNAL_ERRORS_FOR / 2);
+        let (first, last) = files.entry(path.clone()).or_insert((now, now));
+        *last = now;
+        first.elapsed() >= INTERNAL_ERRORS_FOR
     }
 }
 
@@ -198,7 +218,7 @@ impl Bucket {
         is_sound: impl Fn(&[u8]) -> bool,
     ) -> object_store::Result<Bytes> {
         match self.download_unless_it_hangs(&path(folder, object), range.clone(), bytes).await {
-            Err(error) if folder == OBJECTS && is_refusal(&error) => {
+            Err(error) if folder == OBJECTS && matches!(Failure::of(&error), Failure::Refused | Failure::Internal) => {
                 match self.download(&path(METADATA_REPLICAS, object), range, bytes).await {
                     Ok(metadata_replica) if is_sound(&metadata_replica) => {
                         tracing::warn!("object {object} can't be read, so its metadata replica is: {error}");
@@ -251,6 +271,7 @@ impl Bucket {
             }
         };
         let outcome = self.hedged(Direction::Download, bytes, get).await;
+        let outcome = outcome.inspect(|_| _ = self.unreadable.failing.lock().remove(path));
         outcome.inspect_err(|error| self.note_failed_read(path, range.unwrap_or(0..bytes), error))
     }
 
@@ -265,7 +286,7 @@ impl Bucket {
                     checksum => wrong_checksums.push(checksum),
                 },
                 Err(error) => {
-                    let is_refusal = is_refusal(&error);
+                    let is_refusal = self.unreadable.is_refusal(&path, Failure::of(&error));
                     let error = self.diagnose(&path, extent, error).await;
                     if error.is_damage() {
                         return Err(error);
@@ -301,8 +322,7 @@ impl Bucket {
             let object = extent.object;
             return SqlState::UNREADABLE
                 .error(format!("object {object} is unreadable: the store answers for others, and not for it"));
-        } else if !is_refusal(&error) && self.folder.is_none() && !matches!(error, object_store::Error::NotFound { .. })
-        {
+        } else if self.folder.is_none() && matches!(Failure::of(&error), Failure::Throttled | Failure::Outage) {
             return unavailable(error);
         }
         if let Err(error) = self.check_label().await {
@@ -321,17 +341,6 @@ impl Bucket {
     pub(super) async fn reads_other_objects(&self) -> bool {
         let _ = self.put_file(OBJECTS, PROBE, PLACEHOLDER.as_slice().into()).await;
         self.get_file(OBJECTS, PROBE).await.is_ok_and(|bytes| *bytes == *PLACEHOLDER)
-    }
-}
-
-/// Whether the store has answered that it won't do this, rather than that it is busy or out of reach.
-pub(super) fn is_refusal(error: &object_store::Error) -> bool {
-    let causes = || std::iter::successors(Some(error as &dyn StdError), |error| (*error).source());
-    match causes().find_map(|cause| cause.downcast_ref::<RetryError>()) {
-        Some(error) => {
-            error.status().is_some_and(|it| matches!(it.as_u16(), 400..=500) && !matches!(it.as_u16(), 408 | 429))
-        }
-        None => matches!(error, object_store::Error::Generic { store: "LocalFileSystem", .. }),
     }
 }
 
@@ -390,6 +399,17 @@ mod tests {
             objects.put(&path(OBJECTS, OBJECT), "right".into()).await.unwrap();
         };
         assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn internal_errors_are_a_refusal_only_after_ten_minutes_on_end() {
+        let (unreadable, path) = (Unreadable::default(), path(OBJECTS, OBJECT));
+        for minute in 0..=10 {
+            assert_eq!(unreadable.is_refusal(&path, Failure::of_answer(500, None)), minute == 10);
+            sleep(Duration::from_secs(60)).await;
+        }
+        sleep(INTERNAL_ERRORS_FOR).await;
+        assert!(!unreadable.is_refusal(&path, Failure::Internal), "this is another outage");
     }
 
     #[tokio::test]

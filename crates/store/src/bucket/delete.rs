@@ -11,19 +11,24 @@ use object_store::path::Path;
 use seamline_core::{ObjectName, Result};
 
 use super::hedge::unhedged;
+use super::s3::S3;
 use super::{Bucket, METADATA_REPLICAS, OBJECTS, unavailable};
 
 /// The most objects that one request deletes. S3 would take 500 with their metadata replicas, but SeaweedFS deletes a request's
 /// keys in turn, and has taken 0.1 s for an object. Many small requests stay far below the timeout, and delete 1,000 a second.
-const DELETE_BATCH: usize = 16;
-const DELETE_BATCHES_AT_ONCE: usize = 128;
+pub(super) const DELETE_BATCH: usize = 16;
+pub(super) const DELETE_BATCHES_AT_ONCE: usize = 128;
 /// In a folder each object takes two threads, for itself and its metadata replica, and some must be left for the log.
 const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
+/// How many small files are deleted at once, unless one request takes many.
+const FILE_DELETES_AT_ONCE: usize = 16;
 
 impl Bucket {
     /// Removes some objects and their metadata replicas, if they are there.
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
-        if self.folder.is_none() {
+        if let Some(s3) = &self.s3 {
+            return self.delete_paths(self.keys_of(s3, objects).await).await;
+        } else if self.folder.is_none() {
             let batches = Vec::from_iter(objects.chunks(DELETE_BATCH).map(|batch| self.delete_batch(batch)));
             return stream::iter(batches).buffer_unordered(DELETE_BATCHES_AT_ONCE).try_collect().await;
         }
@@ -32,6 +37,16 @@ impl Bucket {
             try_join(self.delete_file(OBJECTS, &name), self.delete_file(METADATA_REPLICAS, &name)).await.map(drop)
         };
         stream::iter(objects.to_vec()).map(delete).buffer_unordered(DELETES_AT_ONCE_IN_A_FOLDER).try_collect().await
+    }
+
+    /// The keys of some `objects`. A versioned bucket keeps a delete marker even for a key that never existed, so that of a
+    /// metadata replica is included only if it may exist. One that is missed is found by the next listing.
+    async fn keys_of(&self, s3: &S3, objects: &[ObjectName]) -> Vec<Path> {
+        let may_be_vital = |object: &ObjectName| s3.unreplicated.lock().binary_search(object).is_err();
+        let candidates = Vec::from_iter(objects.iter().copied().filter(may_be_vital));
+        let vital = self.vital_among(candidates.clone()).await.map_or(candidates, Vec::from_iter);
+        let keys = objects.iter().map(|it| (OBJECTS, it)).chain(vital.iter().map(|it| (METADATA_REPLICAS, it)));
+        keys.map(|(folder, object)| format!("{folder}/{object}").into()).collect()
     }
 
     async fn delete_batch(&self, objects: &[ObjectName]) -> Result<()> {
@@ -43,21 +58,22 @@ impl Bucket {
         self.delete_paths(vec![Path::from_iter([folder, name])]).await
     }
 
+    pub(crate) async fn delete_files(&self, folder: &str, names: Vec<String>) -> Result<()> {
+        if self.s3.is_some() {
+            return self.delete_paths(names.iter().map(|name| Path::from_iter([folder, name])).collect()).await;
+        }
+        let delete = async |name: String| self.delete_file(folder, &name).await;
+        stream::iter(names).map(Ok).try_for_each_concurrent(FILE_DELETES_AT_ONCE, delete).await
+    }
+
     async fn delete_paths(&self, paths: Vec<Path>) -> Result<()> {
         if self.folder.is_some() {
             // There is no timeout, as a deletion that is given up keeps its thread. Later ones would take those of the log.
             return self.while_mounted(delete_from(&*self.objects, paths)).await.map_err(unavailable);
         }
-        // Some services lack S3's `DeleteObjects`, and each refuses it in its own way. So any failure leads to plain `DELETE`s.
-        // That includes a 404, which S3 doesn't give for keys that are missing.
-        let Some(singly) = &self.without_bulk_deletes else {
-            return unhedged(delete_from(&*self.objects, paths)).await.map_err(unavailable);
-        };
-        let in_bulk =
-            self.objects.delete_stream(stream::iter(paths.clone()).map(Ok).boxed()).map_ok(drop).try_collect();
-        match unhedged(in_bulk.boxed()).await {
-            Ok(()) => Ok(()),
-            Err(_) => unhedged(delete_from(&**singly, paths)).await.map_err(unavailable),
+        match &self.s3 {
+            Some(s3) => self.delete_keys(s3, paths).boxed().await.map_err(unavailable),
+            None => unhedged(delete_from(&*self.objects, paths)).await.map_err(unavailable),
         }
     }
 

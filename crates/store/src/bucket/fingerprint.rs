@@ -12,7 +12,7 @@ use object_store::{ObjectStoreExt, PutMode, StaticCredentialProvider};
 use seamline_core::Result;
 
 use super::hedge::unhedged;
-use super::{Bucket, PLACEHOLDER, unavailable};
+use super::{Bucket, PLACEHOLDER, unavailable, without_login};
 
 /// The path of an object that is written once. See [`Bucket::fingerprint`].
 const MARKER: &str = "marker";
@@ -94,7 +94,7 @@ impl Bucket {
     pub async fn tentative_fingerprint(&self) -> Result<String> {
         let mut local = self.marked_location().await?;
         for (kind, part) in self.endpoint_parts() {
-            if self.alias_of(&first_of(kind, &local)).await?.is_some_and(|first| first != part) {
+            if self.alias_of(&first_of(kind, &local)).await?.is_some_and(|first| without_login(&first) != part) {
                 local = format!("{local} at {part}");
             }
         }
@@ -153,8 +153,11 @@ impl Bucket {
     pub async fn local_fingerprint(&self) -> Result<String> {
         let mut local = self.marked_location().await?;
         for (kind, part) in self.endpoint_parts() {
-            if self.settle(&first_of(kind, &local), part).await? != part {
+            let first = self.settle(&first_of(kind, &local), part).await?;
+            if without_login(&first) != part {
                 local = format!("{local} at {part}");
+            } else if first != part {
+                self.put_file(ALIASES, &alias_name(&first_of(kind, &local)), part.to_owned().into()).await?;
             }
         }
         Ok(local)

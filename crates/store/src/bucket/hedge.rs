@@ -130,13 +130,15 @@ impl Class {
 pub(super) struct Attempt {
     /// The client to make it with.
     pub objects: Arc<dyn ObjectStore>,
+    /// Whether that is the one for hedges, which reuses no connection.
+    pub is_hedge: bool,
     /// When it began, or last made progress.
     progress: watch::Sender<Instant>,
 }
 
 impl Attempt {
-    fn new(objects: &Arc<dyn ObjectStore>) -> Self {
-        Self { objects: objects.clone(), progress: watch::Sender::new(Instant::now()) }
+    fn new(objects: &Arc<dyn ObjectStore>, is_hedge: bool) -> Self {
+        Self { objects: objects.clone(), is_hedge, progress: watch::Sender::new(Instant::now()) }
     }
 
     /// Notes that a part of the answer has arrived.
@@ -170,7 +172,7 @@ impl Bucket {
             }
         };
         let (first, hedge) =
-            (Attempt::new(&self.objects), Attempt::new(self.unpooled.as_ref().unwrap_or(&self.objects)));
+            (Attempt::new(&self.objects, false), Attempt::new(self.unpooled.as_ref().unwrap_or(&self.objects), true));
         let (hedge_began, is_large) = (watch::Sender::new(Instant::now()), bytes > SMALL_BYTES);
         let hedges = async {
             loop {
@@ -271,7 +273,7 @@ impl Bucket {
     }
 
     /// Whether a small request gets any answer in time.
-    fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
+    pub(super) fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
         let probe = move |attempt: Attempt| async move {
             match direction {
                 Direction::Upload => drop(attempt.objects.put(&self.probe_path, PLACEHOLDER.as_slice().into()).await),
@@ -293,7 +295,7 @@ pub(super) async fn unhedged<T>(request: impl Future<Output = object_store::Resu
     }
 }
 
-fn no_answer() -> object_store::Error {
+pub(super) fn no_answer() -> object_store::Error {
     object_store::Error::Generic { store: "timeout", source: "it doesn't answer".into() }
 }
 

@@ -12,14 +12,17 @@
 //! rows of built-in tables. Each of these *vital* objects has a *metadata replica*, a second copy in another folder,
 //! which is read if it is damaged, and then repairs it.
 
+mod credentials;
 mod damage;
 mod delete;
+mod failure;
 mod file_reads;
 mod fingerprint;
 mod hangs;
 mod hedge;
 mod probe;
 mod reserve;
+mod s3;
 mod served;
 mod throttle;
 mod timing;
@@ -35,7 +38,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -45,13 +48,16 @@ use seamline_core::{ClusterId, Commit, Error, Extent, ObjectName, Position, Resu
 use serde::Serialize;
 use tokio::time::Instant;
 
+pub use self::credentials::refreshing_credentials;
 use self::damage::Unreadable;
 pub(crate) use self::damage::seal;
+use self::failure::Failure;
 use self::file_reads::FileReads;
 use self::fingerprint::Endpoint;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
 pub use self::probe::FailedRead;
+use self::s3::S3;
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
 use self::throttle::Throttles;
@@ -76,6 +82,8 @@ const CLUSTER: &str = "cluster";
 /// The folder and the name of an empty file. See [`Bucket::initialize`].
 const INITIALIZED: (&str, &str) = ("origin", "initialized");
 
+/// How many objects are looked for at once.
+const CONCURRENT_LOOKUPS: usize = 64;
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// The most bytes of uploads in flight at each [`Priority`], small ones aside. On a narrow link, more would only make each of them take longer.
@@ -97,8 +105,8 @@ pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     /// If it is across a network: the same store, through a new connection for each request.
     unpooled: Option<Arc<dyn ObjectStore>>,
-    /// If it is S3: the same store, which deletes with one request for each object.
-    without_bulk_deletes: Option<Arc<dyn ObjectStore>>,
+    /// If that is where it is.
+    s3: Option<Arc<S3>>,
     /// Where it makes its probes. See [`PROBE_PATHS`].
     probe_path: Arc<Path>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
@@ -149,7 +157,7 @@ impl Bucket {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         Self {
             unpooled: None,
-            without_bulk_deletes: None,
+            s3: None,
             objects,
             probe_path: Arc::new(PROBE.into()),
             last_failure: Arc::default(),
@@ -192,26 +200,17 @@ impl Bucket {
             // The client's own timeout is for a whole request, however well that progresses.
             let s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
             let throttles = Throttles::default();
-            let s3 = s3.with_http_connector(throttles.clone());
+            let s3 = refreshing_credentials(s3.with_http_connector(throttles.clone())).map_err(unavailable)?;
             let pooled = s3.clone().build().map_err(unavailable)?;
             let endpoint = Some(Arc::new(Endpoint::of(&s3)?));
-            let s3 = s3.with_credentials(pooled.credentials().clone());
-            let singly = s3.clone().with_disable_bulk_delete(true).build().map_err(unavailable)?;
-            let unpooled = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
+            let unpooled = s3.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost), "0");
             let unpooled = unpooled.build().map_err(unavailable)?;
-            let [pooled, unpooled, singly] =
-                [pooled, unpooled, singly].map(|s3| Arc::new(PrefixStore::new(s3, prefix)));
+            let s3 = Some(Arc::new(S3::new(s3, prefix, pooled.clone(), unpooled.clone()).map_err(unavailable)?));
+            let [pooled, unpooled] = [pooled, unpooled].map(|client| Arc::new(PrefixStore::new(client, prefix)));
             let location = url.trim_end_matches('/').into();
             let probe_path =
                 Arc::new(format!("probes/{}/{PROBE}", RandomState::new().hash_one(url) % PROBE_PATHS).into());
-            return Ok(Self {
-                location,
-                endpoint,
-                throttles,
-                probe_path,
-                without_bulk_deletes: Some(singly),
-                ..Self::over_network(pooled, unpooled)
-            });
+            return Ok(Self { location, endpoint, throttles, probe_path, s3, ..Self::over_network(pooled, unpooled) });
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;
@@ -226,9 +225,10 @@ impl Bucket {
         self.put_file(INITIALIZED.0, INITIALIZED.1, Bytes::new()).await
     }
 
-    /// Whether any cluster has stored a commit's metadata in it.
+    /// Whether any cluster has labelled it, or stored a commit's metadata in it. Labels are never deleted, so they list quickly.
     pub async fn has_a_cluster(&self) -> Result<bool> {
-        Ok(!self.list_vital().await?.is_empty())
+        let is_labelled = !self.is_folder() && !self.list_files_after(CLUSTER, Some("0")).await?.is_empty();
+        Ok(is_labelled || !self.list_vital().await?.is_empty())
     }
 
     /// Whether it has been [initialized](Self::initialize).
@@ -380,9 +380,15 @@ impl Bucket {
         Self { slowed: Some(Arc::default()), ..self }
     }
 
-    /// The same, for uploads that no commit waits for. Others neither queue behind them, nor are hedged later for them.
-    pub(crate) fn in_background(&self) -> Self {
+    /// The same, for requests that no commit waits for. Others neither queue behind its uploads, nor are hedged later for them.
+    /// Its listings pass delete markers slowly.
+    pub fn in_background(&self) -> Self {
         Self { priority: Priority::Background, ..self.clone() }
+    }
+
+    /// Whether it is a folder, in which a deleted file leaves no trace that would slow a listing.
+    pub(crate) fn is_folder(&self) -> bool {
+        self.folder.is_some()
     }
 
     /// Whether a read of it takes much longer than one of the disk cache.
@@ -441,15 +447,59 @@ impl Bucket {
         self.last_failure.lock().as_ref().is_some_and(|(at, _)| at.elapsed() < span)
     }
 
-    /// The names of all objects, of which some may be left only as metadata replicas.
+    /// The names of all objects, of which some may be left only as metadata replicas. In a versioned bucket this may take hours.
     pub async fn list(&self) -> Result<Vec<ObjectName>> {
         let (objects, metadata_replicas) = try_join(self.list_files(OBJECTS), self.list_vital()).await?;
-        let all = BTreeSet::from_iter(objects.iter().filter_map(|name| name.parse().ok()).chain(metadata_replicas));
+        let mut all = BTreeSet::from_iter(objects.iter().filter_map(|name| name.parse().ok()));
+        if let Some(s3) = &self.s3 {
+            *s3.unreplicated.lock() = all.difference(&metadata_replicas).copied().collect();
+        }
+        all.extend(metadata_replicas);
         Ok(all.into_iter().collect())
     }
 
+    /// Those of `objects` that have metadata replicas.
+    pub(crate) async fn vital_among(&self, objects: Vec<ObjectName>) -> Result<BTreeSet<ObjectName>> {
+        self.found_in(METADATA_REPLICAS, objects).await
+    }
+
+    /// Those of `objects` of which neither copy is left.
+    pub(crate) async fn missing_among(&self, mut objects: Vec<ObjectName>) -> Result<Vec<ObjectName>> {
+        for folder in [OBJECTS, METADATA_REPLICAS] {
+            let found = self.found_in(folder, objects.clone()).await?;
+            objects.retain(|object| !found.contains(object));
+        }
+        Ok(objects)
+    }
+
+    /// Those of `objects` that are in `folder`, readable or not. S3 is asked for each, as a listing would pass all delete markers.
+    async fn found_in(&self, folder: &'static str, objects: Vec<ObjectName>) -> Result<BTreeSet<ObjectName>> {
+        if self.s3.is_none() {
+            let listed: BTreeSet<ObjectName> =
+                self.list_files(folder).await?.iter().flat_map(|it| it.parse()).collect();
+            return Ok(objects.into_iter().filter(|object| listed.contains(object)).collect());
+        }
+        let look_for = |object: ObjectName| async move {
+            let Err(error) = self.head(&Path::from_iter([folder, &object.to_string()])).await else {
+                return Ok(Some(object));
+            };
+            match Failure::of(&error) {
+                Failure::Missing => Ok(None),
+                Failure::Refused => Ok(Some(object)),
+                Failure::Throttled | Failure::Internal | Failure::Outage => Err(unavailable(error)),
+            }
+        };
+        let lookups = stream::iter(objects).map(look_for).buffer_unordered(CONCURRENT_LOOKUPS);
+        Ok(lookups.try_collect::<Vec<_>>().boxed().await?.into_iter().flatten().collect())
+    }
+
+    /// Whether a listing of all objects may have to pass delete markers.
+    pub(crate) fn may_have_delete_markers(&self) -> bool {
+        self.s3.is_some()
+    }
+
     /// The names of the objects that have metadata replicas.
-    pub(crate) async fn list_vital(&self) -> Result<BTreeSet<ObjectName>> {
+    async fn list_vital(&self) -> Result<BTreeSet<ObjectName>> {
         Ok(self.list_files(METADATA_REPLICAS).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
@@ -479,14 +529,22 @@ impl Bucket {
 
     /// The names of the files in one of the bucket's folders.
     pub(crate) async fn list_files(&self, folder: &str) -> Result<Vec<String>> {
-        if let Some(root) = &self.folder {
-            return Ok(self.read_folder(root, folder).await?.into_iter().filter(|name| !name.contains('#')).collect());
-        }
-        let list = |attempt: Attempt| {
-            attempt.objects.list(Some(&folder.into())).inspect_ok(move |_| attempt.progressed()).try_collect()
+        self.list_files_after(folder, None).await
+    }
+
+    /// The same, of only the names that sort `after` some text, if that is given.
+    pub(crate) async fn list_files_after(&self, folder: &str, after: Option<&str>) -> Result<Vec<String>> {
+        let mut names = if let Some(root) = &self.folder {
+            self.read_folder(root, folder).await?
+        } else if let Some(s3) = &self.s3 {
+            self.list_pages(s3, folder, after).boxed().await.map_err(unavailable)?
+        } else {
+            let list = |attempt: Attempt| attempt.objects.list(Some(&folder.into())).try_collect();
+            let files: Vec<_> = self.hedged(Direction::Download, 0, list).await.map_err(unavailable)?;
+            files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect()
         };
-        let files: Vec<_> = self.hedged(Direction::Download, 0, list).await.map_err(unavailable)?;
-        Ok(files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect())
+        names.retain(|name| !name.contains('#') && Some(name.as_str()) > after);
+        Ok(names)
     }
 
     pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
@@ -515,6 +573,14 @@ impl Bucket {
     /// The whole of a small file. The caller must check its contents.
     pub(crate) async fn get_file(&self, folder: &str, name: &str) -> Result<Bytes> {
         self.download(&Path::from_iter([folder, name]), None, 0).await.map_err(unavailable)
+    }
+
+    /// The same, if there is such a file.
+    pub(crate) async fn find_file(&self, folder: &str, name: &str) -> Result<Option<Bytes>> {
+        match self.while_mounted(self.download(&Path::from_iter([folder, name]), None, 0)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some).map_err(unavailable),
+        }
     }
 
     async fn head(&self, path: &Path) -> object_store::Result<ObjectMeta> {
@@ -547,6 +613,13 @@ pub fn sync_with_parent(folder: &std::path::Path) -> std::io::Result<()> {
 pub fn folder_at(location: &str) -> Option<&str> {
     let has_scheme = location.split_once('/').is_some_and(|(first, _)| first.ends_with(':'));
     location.strip_prefix("file://").or((!has_scheme).then_some(location))
+}
+
+/// A URL or a `host:port` without the `user:password@` that earlier releases took, and stored.
+pub(crate) fn without_login(address: &str) -> String {
+    let (scheme, rest) = address.split_at(address.find("://").map_or(0, |at| at + 3));
+    let authority = rest.split('/').next().unwrap_or_default();
+    format!("{scheme}{}", &rest[authority.rfind('@').map_or(0, |at| at + 1)..])
 }
 
 /// The device and the inode of what is at this path.

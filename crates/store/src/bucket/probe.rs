@@ -11,7 +11,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use seamline_core::{Error, ObjectName, Result};
 use tokio::time::Instant;
 
-use super::damage::is_refusal;
+use super::failure::Failure;
 use super::hedge::SMALL_BYTES;
 use super::{Bucket, OBJECTS, unavailable};
 use crate::watch::{OVERDUE, Symptom, any_attempt};
@@ -46,8 +46,7 @@ impl Bucket {
     pub(super) fn note_failed_read(&self, path: &Path, range: Range<u64>, error: &object_store::Error) {
         let name = path.as_ref().strip_prefix(OBJECTS).and_then(|rest| rest.strip_prefix('/'));
         if let Some(object) = name.and_then(|name| name.parse().ok())
-            && !matches!(error, object_store::Error::NotFound { .. })
-            && !is_refusal(error)
+            && !matches!(Failure::of(error), Failure::Missing | Failure::Refused)
         {
             let range = range.start..range.end.clamp(range.start + 1, range.start + MAX_READ_BYTES);
             let read = FailedRead { object, range, why: unavailable(error).message };

@@ -15,6 +15,8 @@ use object_store::client::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::failure::Failure;
+
 /// The range of the gap, unless there is none.
 const MIN_GAP: Duration = Duration::from_millis(1);
 const MAX_GAP: Duration = Duration::from_millis(25);
@@ -61,7 +63,7 @@ impl Throttle {
     }
 
     /// Learns from the answer to a request for `path`. Refusals of one object alone say nothing about the rate.
-    fn note(&self, path: &str, is_refused: bool) {
+    pub fn note(&self, path: &str, is_refused: bool) {
         let (mut pace, now) = (self.0.lock(), Instant::now());
         pace.take_if(|pace| pace.refused_at.elapsed() >= LASTS);
         match &mut *pace {
@@ -110,7 +112,7 @@ impl HttpService for Throttled {
         let path = request.uri().path().to_owned();
         throttle.admit().await;
         let response = self.client.execute(request).await?;
-        throttle.note(&path, matches!(response.status().as_u16(), 429 | 503));
+        throttle.note(&path, Failure::of_answer(response.status().as_u16(), None) == Failure::Throttled);
         Ok(response)
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Etcd {
     part_bytes: AtomicUsize,
     /// What this process has written since it last tried to compact.
     written_bytes: watch::Sender<usize>,
+    /// Why the last compaction failed, just after etcd had answered a read.
+    compaction_refusal: Mutex<Option<String>>,
 }
 
 /// One of etcd's servers.
@@ -107,6 +109,7 @@ impl Etcd {
             preferred: AtomicUsize::new(0),
             part_bytes: AtomicUsize::new(usize::MAX),
             written_bytes: watch::Sender::new(0),
+            compaction_refusal: Mutex::default(),
         })
     }
 
@@ -114,10 +117,14 @@ impl Etcd {
     async fn compact(&self, revisions: &mut Revisions) -> Result<()> {
         let RangeResponse { header, kvs } = self.range().await?;
         let (revision, own_writes) = (header.unwrap_or_default().revision, kvs.first().map_or(0, |it| it.version));
-        match revisions.advance(Sample { at: Instant::now(), revision, own_writes }) {
-            Some(revision) => self.call("/etcdserverpb.KV/Compact", CompactionRequest { revision }).await,
-            None => Ok(()),
-        }
+        let Some(revision) = revisions.advance(Sample { at: Instant::now(), revision, own_writes }) else {
+            return Ok(());
+        };
+        let compacted: Result<()> = self.call("/etcdserverpb.KV/Compact", CompactionRequest { revision }).await;
+        // etcd itself, or another of its clients, may have been first.
+        let refusal = compacted.err().filter(|error| !error.message.contains("has been compacted"));
+        *self.compaction_refusal.lock() = refusal.as_ref().map(|error| error.message.clone());
+        refusal.map_or(Ok(()), Err)
     }
 
     /// Reads the key and all parts. It fails only after as many calls as there are members, so a quorum is enough.
@@ -234,15 +241,15 @@ impl Register for Etcd {
         futures::future::join_all(Vec::from_iter(members).into_iter().map(check)).await.into_iter().flatten().collect()
     }
 
+    fn compaction_refusal(&self) -> Option<String> {
+        self.compaction_refusal.lock().clone()
+    }
+
     async fn keep_compact(&self) -> Infallible {
         let mut revisions = Revisions::default();
         loop {
-            match self.compact(&mut revisions).await {
-                // etcd itself, or another of its clients, may have been first.
-                Err(error) if !error.message.contains("has been compacted") => {
-                    tracing::warn!("etcd will be compacted later: {error}");
-                }
-                _ => {}
+            if let Err(error) = self.compact(&mut revisions).await {
+                tracing::warn!("etcd will be compacted later: {error}");
             }
             let _ = self.written_bytes.subscribe().wait_for(|bytes| *bytes >= COMPACT_EVERY_BYTES).await;
             self.written_bytes.send_replace(0);

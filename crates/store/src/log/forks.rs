@@ -54,7 +54,8 @@ impl Mirror {
 
     /// What the copies after `last` show, but for the caller's `own`.
     async fn progress_since(&self, last: Option<&Entry>, own: Option<&str>) -> Result<Progress> {
-        let (files, number) = (self.files().await?, last.map_or(0, |last| last.number));
+        let number = last.map_or(0, |last| last.number);
+        let files = self.files_from(number).await?;
         if files.iter().any(|(it, _)| *it > number + 1) {
             return Ok(Progress::Unknown);
         }

@@ -24,17 +24,16 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use seamline_core::{Epoch, Error, Incarnation, ObjectName, Result, SqlState, Timeline};
 
+use super::copies::untrimmed_files;
 use super::{CommitLog, Entry, RETRY_AFTER, decode, encode};
 use crate::Bucket;
+use crate::bucket::without_login;
 
 /// The bucket's folder for the copies. Each is named by its number and checksum, as rivals may propose the same number.
 pub(super) const FOLDER: &str = "commits";
-
-/// How many numbers are kept behind the latest, so that a listing that overlaps a trim still finds recent copies.
-const KEPT: u64 = 8;
 
 /// How long a reader may trust a log without the bucket. That outlasts any commit of a sound cluster, and adds to each rebuild.
 pub const LEASE: Duration = Duration::from_secs(10);
@@ -49,7 +48,6 @@ pub(super) const TAKEOVERS: &str = "takeovers";
 /// The folder and the name of the pulse.
 const PULSE: (&str, &str) = ("pulse", "leader");
 
-const CONCURRENT_DELETES: usize = 16;
 const CONCURRENT_LOOKUPS: usize = 256;
 
 /// A commit log together with its copy in the bucket.
@@ -77,7 +75,8 @@ impl Mirror {
             return Ok(true);
         }
         // An earlier release's copy has other bytes, and so another name.
-        for (_, name) in self.files().await?.into_iter().filter(|(number, _)| *number == entry.number) {
+        for (_, name) in self.files_from(entry.number).await?.into_iter().filter(|(number, _)| *number == entry.number)
+        {
             if decode(&self.bucket.get_file(FOLDER, &name).await?).is_ok_and(|copy| copy == *entry) {
                 return Ok(true);
             }
@@ -198,7 +197,7 @@ impl Mirror {
         let mut names = self.bucket.list_files(PROOFS).await?;
         let is_latest = self.log.latest().await?.is_some_and(|entry| entry.timeline == timeline);
         names.retain(|name| is_latest && !name.starts_with(&timeline.to_string()));
-        self.delete_all(PROOFS, names).await
+        self.bucket.delete_files(PROOFS, names).await
     }
 
     /// Shows that the leader of `timeline` is alive. `count` must differ each time.
@@ -267,9 +266,9 @@ impl Mirror {
     /// Its `time`, to the microsecond, tells it from another cluster's of the same number. Its stored bytes come with it.
     pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<(Entry, Bytes)> {
         let micros = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        let mut names = bucket.list_files(FOLDER).await?;
-        names.sort();
-        for name in names.iter().rev() {
+        let mut files = untrimmed_files(bucket).await?;
+        files.sort();
+        for (_, name) in files.iter().rev() {
             // It may have been trimmed since it was listed.
             let Ok(bytes) = bucket.get_file(FOLDER, name).await else { continue };
             let entry = decode(&bytes)?;
@@ -282,40 +281,6 @@ impl Mirror {
             }
         }
         Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
-    }
-
-    /// The highest number among the copies, or 0.
-    pub async fn highest(&self) -> Result<u64> {
-        Ok(self.newest_files().await?.0)
-    }
-
-    /// Deletes the copies that are well behind entry `latest`, which the log has taken.
-    pub async fn trim(&self, latest: u64) -> Result<()> {
-        let is_old = |name: &str| number_of(name).is_some_and(|number| number + KEPT < latest);
-        // In this order, so that a leader that has slept is always stopped by one or the other.
-        for folder in [FOLDER, TAKEOVERS] {
-            let mut names = self.bucket.list_files(folder).await?;
-            names.retain(|name| is_old(name));
-            self.delete_all(folder, names).await?;
-        }
-        self.bucket.delete_half_written_in(&[FOLDER, TAKEOVERS], |name, _| is_old(name)).await
-    }
-
-    pub(super) async fn delete_all(&self, folder: &str, names: Vec<String>) -> Result<()> {
-        let delete = async |name: String| self.bucket.delete_file(folder, &name).await;
-        stream::iter(names).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await
-    }
-
-    pub(super) async fn files(&self) -> Result<Vec<(u64, String)>> {
-        let numbered = |name: String| Some((number_of(&name)?, name));
-        Ok(self.bucket.list_files(FOLDER).await?.into_iter().filter_map(numbered).collect())
-    }
-
-    /// The highest number, and the names of the copies that have it.
-    pub(super) async fn newest_files(&self) -> Result<(u64, Vec<String>)> {
-        let files = self.files().await?;
-        let highest = files.iter().map(|(number, _)| *number).max().unwrap_or(0);
-        Ok((highest, files.into_iter().filter(|(number, _)| *number == highest).map(|(_, name)| name).collect()))
     }
 
     /// Among rivals for one number, at most one brings a new commit. That one is chosen, as it may have won. Its stored
@@ -340,9 +305,9 @@ pub(super) fn forked() -> Error {
 }
 
 /// The parts of a log's location. The order in which etcd's members are listed means nothing.
-fn members_and_path(location: &str) -> (BTreeSet<&str>, &str) {
+fn members_and_path(location: &str) -> (BTreeSet<String>, &str) {
     let (members, path) = location.split_once('/').unwrap_or((location, ""));
-    (members.split(',').collect(), path.trim_matches('/'))
+    (members.split(',').map(without_login).collect(), path.trim_matches('/'))
 }
 
 fn proof_name(timeline: Timeline, node: Incarnation) -> String {

@@ -4,6 +4,7 @@
 //! and at most one succeeds. So a leader that has been replaced can't commit, however long it slept, and no clock is
 //! involved. A [`Mirror`] in the bucket guards against a log that loses entries, as one restored from a backup has.
 
+mod copies;
 mod etcd;
 mod folder;
 mod forks;
@@ -80,6 +81,11 @@ pub trait Register: Send + Sync {
         Vec::new()
     }
 
+    /// Why its last compaction was refused, if it was.
+    fn compaction_refusal(&self) -> Option<String> {
+        None
+    }
+
     /// Keeps freeing the space of the values that this process replaces, unless [`Self::swap`] does.
     async fn keep_compact(&self) -> Infallible {
         std::future::pending().await
@@ -153,9 +159,18 @@ impl CommitLog {
         self.register.keep_compact().await
     }
 
-    /// Which of its servers don't answer, and why. It works without some, so nothing else shows their loss.
-    pub async fn absentees(&self) -> Vec<String> {
-        self.register.absentees().await
+    /// What is amiss with its servers though it works, for operators to see. Nothing else shows that until it stops.
+    pub async fn warning(&self) -> Option<String> {
+        let absentees = self.register.absentees().await.join(", ");
+        let shortage =
+            (!absentees.is_empty()).then(|| format!("etcd is short of members, as no answer comes from {absentees}"));
+        let refusal = self.register.compaction_refusal().map(|why| {
+            format!(
+                "etcd refuses to compact its history ({why}), and commits will stop once that fills its quota: give this \
+                 client the role root, or run etcd with --auto-compaction-retention"
+            )
+        });
+        shortage.into_iter().chain(refusal).reduce(|first, second| format!("{first}; {second}"))
     }
 
     /// How its real requests fare, if badly.

@@ -9,11 +9,16 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::{Commit, Error, Generation, ObjectName, Result, SqlState};
+use seamline_core::{Commit, Error, Generation, Result, SqlState};
 
 use super::mirror::{FOLDER, Mirror, file_name};
 use super::{Entry, encode};
 use crate::{Catalogs, Manifest};
+
+/// How many generations a rebuild skips in S3, where it lists no objects. Objects of generations beyond the newest copy's exist
+/// only if the store has lost later copies too. That copy is still there, so those were written between two trims, or while trims
+/// failed; and each generation takes an entry.
+const SKIPPED_GENERATIONS: u64 = 1_000_000;
 
 /// What [`Mirror::rebuild`] has found and done.
 #[derive(Debug)]
@@ -65,9 +70,8 @@ impl Mirror {
         if before.as_ref().is_some_and(|before| !leads_to(before, &newest)) {
             return Err(of_another_history());
         }
-        let objects = BTreeSet::from_iter(self.bucket.list().await?);
         if let Some(commit) = &newest.commit {
-            self.check_objects(commit, &objects).await?;
+            self.check_objects(commit).await?;
         }
         let has_moved = !self.is_log_of(newest.timeline).await?;
         if has_moved && !is_old_site_off {
@@ -78,7 +82,10 @@ impl Mirror {
         }
         // No generation that may have written an object, or may still, is used again. A rival for the highest number
         // may have raised it by one.
-        let used = objects.iter().map(|object| object.generation).fold(newest.generation, Generation::max);
+        let used = match self.bucket.may_have_delete_markers() {
+            true => Generation(newest.generation.0 + SKIPPED_GENERATIONS),
+            false => self.bucket.list().await?.iter().map(|it| it.generation).fold(newest.generation, Generation::max),
+        };
         let entry = Entry { number: newest.number + 1, generation: Generation(used.0 + 1), ..newest };
         self.copy(&entry).await?;
         self.fence(highest, &entry).await?;
@@ -105,16 +112,16 @@ impl Mirror {
             return Err(of_another_history());
         }
         if let Some(commit) = &latest.commit {
-            self.check_objects(commit, &BTreeSet::from_iter(self.bucket.list().await?)).await?;
+            self.check_objects(commit).await?;
         }
         self.copy(latest).await.map(|()| latest.clone())
     }
 
     /// Makes sure that nothing but the `rebuilt` entry can follow the copies up to number `highest`, in any log.
     async fn fence(&self, highest: u64, rebuilt: &Entry) -> Result<()> {
-        let older = self.files().await?.into_iter().filter(|(number, _)| *number <= highest);
-        self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
-        let newer = self.files().await?.into_iter().filter(|(number, _)| *number > highest);
+        let older = self.files_around(highest).await?.into_iter().filter(|(number, _)| *number <= highest);
+        self.bucket.delete_files(FOLDER, older.map(|(_, name)| name).collect()).await?;
+        let newer = self.files_from(highest).await?.into_iter().filter(|(number, _)| *number > highest);
         if !newer.map(|(_, name)| name).eq([file_name(rebuilt.number, &encode(rebuilt))]) {
             let reason = "a coordinator has written to this store meanwhile: stop it, and run this again";
             return Err(SqlState::UNAVAILABLE.error(reason));
@@ -122,21 +129,19 @@ impl Mirror {
         Ok(())
     }
 
-    /// Fails unless the catalog and manifests of `commit` can be read, and all that they name is among `objects`.
-    async fn check_objects(&self, commit: &Commit, objects: &BTreeSet<ObjectName>) -> Result<()> {
+    /// Fails unless the catalog and manifests of `commit` can be read, and all objects that they name are there.
+    async fn check_objects(&self, commit: &Commit) -> Result<()> {
         Catalogs::default().read(&self.bucket, &commit.catalog).await?;
+        let mut named = BTreeSet::new();
         for member in &commit.members {
             let Manifest { traces, backlogs, .. } = Manifest::read(&self.bucket, member.manifest).await?;
             let backlogs = backlogs.values().flatten().map(|(_, trace)| trace);
-            let mut named = traces.values().map(AsRef::as_ref).chain(backlogs).flat_map(|trace| trace.objects());
-            if let Some(lost) = named.find(|object| !objects.contains(object)) {
-                let epoch = commit.epoch;
-                return Err(
-                    SqlState::MISSING.error(format!("object {lost} of epoch {epoch} is missing from the store"))
-                );
-            }
+            named.extend(traces.values().map(AsRef::as_ref).chain(backlogs).flat_map(|trace| trace.objects()));
         }
-        Ok(())
+        let missing = self.bucket.missing_among(Vec::from_iter(named)).await?;
+        missing.first().map_or(Ok(()), |lost| {
+            Err(SqlState::MISSING.error(format!("object {lost} of epoch {} is missing from the store", commit.epoch)))
+        })
     }
 }
 
