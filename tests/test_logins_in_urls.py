@@ -44,6 +44,15 @@ def test_a_login_in_an_address_is_refused_before_anything_is_written(stack, tmp_
     assert not s3.objects and not any(tmp_path.iterdir())
 
 
+def admit_at_another_endpoint(cluster, s3, name):
+    """That has the leader record its own endpoint, as a source would."""
+    newcomer = cluster.start_newcomer(name, {"AWS_ENDPOINT": s3.endpoint.replace("127.0.0.1", "localhost")})
+    query = f"SELECT * FROM seamline.nodes WHERE name = '{name}' AND state = 'active'"
+    until(lambda: patiently(cluster.sql, query), f"{name} is active")
+    newcomer.process.terminate()
+    newcomer.process.wait()
+
+
 def test_a_store_that_was_given_logins_opens_without_them_and_forgets_them(stack, launch):
     s3 = stack.enter_context(FakeS3())
     flags = s3.flags()
@@ -53,6 +62,7 @@ def test_a_store_that_was_given_logins_opens_without_them_and_forgets_them(stack
             workers=1, **flags | {"meta": flags["meta"].replace("//", f"//{LOGIN}"), "environment": environment}
         )
         cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+        admit_at_another_endpoint(cluster, s3, "first")
         cluster.kill()
 
     def leaks():
@@ -70,5 +80,6 @@ def test_a_store_that_was_given_logins_opens_without_them_and_forgets_them(stack
     assert rebuild.returncode == 0, rebuild.stderr
     cluster.start()
     assert patiently(cluster.sql, "FLUSH", "SELECT * FROM t") == [(1,)]
+    admit_at_another_endpoint(cluster, s3, "second")
     until(lambda: not leaks(), "the password is gone")
     assert s3.keys("cluster/aliases/") == fingerprints, "a copy would have a fingerprint of its own"

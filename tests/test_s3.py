@@ -1,4 +1,4 @@
-"""What a real S3 does and SeaweedFS doesn't: it keeps delete markers, limits rates, fails in parts, and expires credentials."""
+"""Unlike SeaweedFS, a real S3 keeps delete markers, limits rates, fails for some keys, and expires tokens."""
 
 import io
 import signal

@@ -1,4 +1,4 @@
-"""An S3 in memory, with what SeaweedFS lacks: delete markers, a limit on writes, error codes and expiring credentials."""
+"""An S3 in memory, with what SeaweedFS lacks: delete markers, rate limits, error codes and expiring tokens."""
 
 import collections
 import contextlib
@@ -39,9 +39,9 @@ class FakeS3:
         self.objects = {}
         #: For some keys, how many delete markers sort just before each.
         self.markers = {}
-        #: Counts requests by method and folder, as `GET objects`; and `marker pages commits`, `absent spares` and `throttled`.
+        #: Counts requests by method and folder, as `GET objects`; and `marker pages commits` and `throttled`.
         self.counts = collections.Counter()
-        #: Gives the status and the code with which a request for a key fails, if it does. In bulk, the method is `DELETE`.
+        #: Gives the status and code with which a request for a key fails, if it does. In bulk, the method is `DELETE`.
         self.fails = lambda method, key: None
         #: How many keys may be written or deleted in a second, if there is a limit.
         self.write_rate = None
@@ -92,7 +92,7 @@ class FakeS3:
             if failure := self._failure(method, key):
                 return error(*failure)
             if method == "DELETE":
-                self._delete(key)
+                self.objects.pop(key, None)
                 return 204, {}, ""
             if method in ("GET", "HEAD"):
                 return self._get(key, headers["Range"])
@@ -135,17 +135,13 @@ class FakeS3:
         text += f"<NextContinuationToken>{token}</NextContinuationToken>" if token else ""
         return 200, {}, f"<ListBucketResult>{text}</ListBucketResult>"
 
-    def _delete(self, key):
-        if self.objects.pop(key, None) is None:
-            self.counts[f"absent {folder_of(key)}"] += 1
-
     def _delete_in_bulk(self, keys):
         text = ""
         for key in keys:
             if failure := self._failure("DELETE", key):
                 text += f"<Error><Key>{key}</Key><Code>{failure[1]}</Code><Message>No</Message></Error>"
             else:
-                self._delete(key)
+                self.objects.pop(key, None)
                 text += f"<Deleted><Key>{key}</Key></Deleted>"
         return 200, {}, f"<DeleteResult>{text}</DeleteResult>"
 
