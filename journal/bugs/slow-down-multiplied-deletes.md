@@ -8,4 +8,5 @@
   slows down by their share of a round. (Halving at any failure would all but stop it on a store that fails one key in a hundred.) It remembers a store that lacks bulk deletes.
 - **Not chosen.** Never to count a 500 as damage. A gateway that answers 500 for a bad sector would then stall a view's upkeep for good. So a
   metadata replica is read at once, and ten minutes of such errors for one object are a refusal.
+- **Result.** 10,000 objects under that limit now take about 500 requests.
 - **Tests.** `test_s3.py`: `test_slow_down_on_a_bulk_delete_adds_few_requests`, and the two after it.
