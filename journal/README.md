@@ -65,6 +65,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [undecidable](undecidable.md) | what can't be decided |
 | [two-logs](two-logs.md) | two logs on one store |
 | [bucket-faults](bucket-faults.md) | telling damage from an outage, and a dead connection from a narrow link; spares; the way out of a full disk |
+| [delete-markers](delete-markers.md) | failover on a versioned bucket, without listing what was deleted |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
 | [gate](gate.md) | one gate for all suspicions |
@@ -112,6 +113,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [transactions](transactions.md) | Transactions of several writes |
+| [no-commit-after-a-read](no-commit-after-a-read.md) | why a serializable query doesn't commit midway after a read |
 | [ordered-transactions](ordered-transactions.md) | one order and one read set for a transaction |
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
@@ -124,6 +126,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [kafka-gaps](kafka-gaps.md) | what a gap in a compacted topic may have held |
 | [kafka-rejects](kafka-rejects.md) | What follows from a rejected Kafka message, and from a new option |
 | [debezium](debezium.md) | Reading Debezium's messages without guessing |
+| [debezium-declarations](debezium-declarations.md) | asking for a declaration, in place of guessing what Debezium omitted |
 | [key-changes](key-changes.md) | a change of key whose halves come apart |
 | [binary-formats](binary-formats.md) | Avro and Protobuf, by way of JSON |
 | [source-columns](source-columns.md) | Adding and dropping the columns of a table with a source |
@@ -131,6 +134,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [history-markers](history-markers.md) | what ties a copy to one history |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
+| [sink-ownership](sink-ownership.md) | whose topic it is |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
@@ -139,8 +143,11 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [deployments](deployments.md) | views in a block, joined updates, temporary tables and dumps |
 | [rights](rights.md) | owners, roles and grants, and what older stores and scripts need |
+| [revocation-counters](revocation-counters.md) | one counter for each role, in place of a history of rights |
+| [security-barriers](security-barriers.md) | why no reader's expression can fail on a row that a plain view hides |
 | [security](security.md) | who gets in, and where rights are checked |
 | [console](console.md) | the console, and what a view costs |
+| [unreadable-status](unreadable-status.md) | showing what can't be read, by the checks that reads make |
 
 | testing | |
 | --- | --- |

@@ -56,6 +56,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
 - [A block missed a revocation on its table's new schema](block-missed-its-tables-new-schema.md)
+- [A block missed a revoked `USAGE`, and `SINCE` reached before an old grant](rights-outlived-their-records.md)
 - [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
 - [A block's `DROP SCHEMA` took another schema](drop-schema-by-name.md)
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
@@ -89,6 +90,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
+- [A delayed stream without a token wrote after its producer was fenced](stream-without-a-token.md)
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
@@ -136,6 +138,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A lost log in a folder was taken for an outage](lost-log-in-a-folder.md)
 - [A lost second copy was never noticed](lost-spare-unnoticed.md)
 - [A machine that was installed again left etcd a member short](etcd-a-member-short.md)
+- [A materialized view's error quoted a row that its reader may not read](view-error-quoted-upstream.md)
 - [A message was read by another schema with the same id](schema-of-another-context.md)
 - [A new change of key was taken for a repeat](debezium-new-change-taken-for-a-repeat.md)
 - [A new cluster waited for workers that it had left out](new-cluster-waited-for-a-worker-left-out.md)
@@ -149,6 +152,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A page held several very large rows to give one](pages-held-needless-large-rows.md)
 - [A parameter of type `character` kept its padding](padding-of-a-parameter.md)
 - [A partition's first messages could be deleted unread without a reject](first-messages-deleted-unread.md)
+- [A password in an address was ignored, and stored](a-login-in-an-address.md)
 - [A pause cost a session its temporary tables](pause-cost-temporary-tables.md)
 - [A paused cursor held up all who wanted the same manifest](paused-cursor-held-a-fetch.md)
 - [A plain `CREATE USER` could read everything](new-user-read-everything.md)
@@ -169,11 +173,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A replacement was swapped in behind a commit in which it trailed](replacement-swapped-in-too-soon.md)
 - [A replica added its backup to the original's](replica-added-its-backups.md)
 - [A replica of the bucket still took the original's sinks](replica-at-an-unread-endpoint.md)
+- [A restart under a clock that was ahead deleted all live rows](start-believed-the-clock.md)
 - [A restart was refused while the last process was still exiting](restart-refused-while-exiting.md)
 - [A restored topic went unnoticed once compaction had removed the last message read](restored-topic-behind-compaction.md)
 - [A retention deleted a live row once slow clocks were set right](slow-clock-left-a-zone-behind.md)
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
+- [A retention guessed the zone of local times, and deleted live rows](retention-guessed-the-zone.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A reused id was misread while the registry was down or slow](registry-trusted-while-down.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
@@ -186,12 +192,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
+- [A serializable string that committed midway had write skew](write-skew-after-an-early-commit.md)
 - [A serializable string that copied and emptied a table lost a row](serializable-truncate-lost-a-row.md)
 - [A session paid for the blocks that it had read, while they stayed cached](session-paid-for-the-cache.md)
 - [A sink depended on the receiver's settings and names](sink-and-the-receivers-habits.md)
 - [A sink destroyed what the receiver had added to its rows](sink-destroyed-the-receivers-own-data.md)
 - [A sink gave up statements that were doing well](sink-gave-up-a-long-statement.md)
 - [A sink guessed which unique index identifies a row](sink-guessed-its-key.md)
+- [A sink in another cluster deleted the rows of a live sink's topic](kafka-sink-took-a-live-topic.md)
 - [A sink into a table that refers to itself was down after an update of a parent](sink-into-a-table-that-refers-to-itself.md)
 - [A sink let `money`, `"char"` and `jsonb` cut its text](sink-lost-text-in-three-types.md)
 - [A sink let a cascade take the receiver's data from rows that stayed](cascade-took-rows-that-stay.md)
@@ -267,6 +275,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
+- [A view that failed on a row was shown as healthy](unreadable-view-shown-healthy.md)
 - [A view that repeats an expression broke when its table was renamed](repeated-expression-missed-a-rename.md)
 - [A view that trailed for its plan was never built again with another](trailing-view-kept-its-outgrown-plan.md)
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
@@ -276,6 +285,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
+- [A view's reader saw hidden rows in errors](errors-quoted-hidden-rows.md)
 - [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that alone couldn't read an object was left out late](failed-read-looked-into-late.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
@@ -301,6 +311,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
+- [An alias with a path gave NULL](kafka-alias-with-a-path.md)
 - [An altered sink lost its owner and its comment, and a copy's logged in to the receiver](alter-sink-changed-its-owner.md)
 - [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
@@ -310,6 +321,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An export misreported its outcome](export-outcomes.md)
 - [An idle stream's rows expired up to 12 hours late](idle-stream-moved-west.md)
 - [An object whose reads hung after their first bytes stopped all commits](read-that-hung-halfway.md)
+- [An old view with a `*` on a system view in a subquery gave another column's values](star-in-a-subquery-had-two-meanings.md)
 - [An older stream that arrived late fenced the newer one](late-stream-fenced-the-newer.md)
 - [An open block got back a revoked `USAGE`, or lost a right that it had](usage-came-back-by-name.md)
 - [An open stream wrote to the column that once had the name](stream-mapped-once.md)
@@ -342,6 +354,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
+- [Credentials, compactions and parts](three-assumptions-about-services.md)
 - [Cursors and portals outlived a rollback to a savepoint](cursor-outlived-its-savepoint.md)
 - [Debezium's arrays of bits and of domains were always NULL](debezium-arrays-never-sent.md)
 - [Debezium's bytes in hex were read as base 64](debezium-bytes-in-hex.md)
@@ -357,6 +370,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Each step of a recursion computed a volatile `WITH` query again](volatile-with-query-in-a-recursion.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
+- [Failover slowed with each day on a versioned bucket](failover-behind-delete-markers.md)
 - [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
@@ -389,6 +403,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [No garbage was deleted from a bucket that answers `DeleteObjects` with 404](bulk-deletes-answered-with-404.md)
 - [No garbage was deleted while listings failed, or on a bucket without `DeleteObjects`](garbage-was-never-deleted.md)
 - [Of two workers, a broken one stayed in during the other's probation](no-witness-during-a-probation.md)
+- [Old Kafka tables were served where new ones weren't](kafka-exceptions-for-old-tables.md)
 - [On a full cluster, a paused view's backlog had no bound](a-paused-views-backlog-had-no-bound.md)
 - [On a full cluster, damage failed a view for good](repair-refused-on-a-full-cluster.md)
 - [On a full store, only a bare `DROP` got through](only-a-bare-drop-got-through.md)
@@ -432,6 +447,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Some of Debezium's false values were served](debezium-values-that-looked-right.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
 - [Some valid statements got errors](valid-statements-with-wrong-errors.md)
@@ -456,6 +472,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The check that a key is free depended on the path](delete-dropped-a-key-check.md)
 - [The closing recipe left rows out](closing-recipe.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)
+- [The console's chart omitted views that had trailed before the page was opened](chart-forgot-trailing-views.md)
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
 - [The drill with sources failed once, and its log was lost](a-drill-that-failed-once.md)
@@ -509,6 +526,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
+- [`COPY` loaded the dead files of Delta Lake and Iceberg tables](copy-loaded-dead-files.md)
 - [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
@@ -523,6 +541,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
+- [`SlowDown` multiplied deletions, and `InternalError` passed for damage](slow-down-multiplied-deletes.md)
 - [`VERIFY` quoted a rejected value, and `/api/sql` ignored the time zone](verify-quoted-a-reject.md)
 - [`WINDOW` was taken for a column's alias](window-taken-for-an-alias.md)
 - [`age(date)` was an hour off where the zone skipped midnight](age-of-a-skipped-midnight.md)
@@ -540,3 +559,4 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
+- [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
