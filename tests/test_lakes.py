@@ -179,3 +179,13 @@ def test_the_search_for_markers_costs_no_request_for_each_partition_and_leaves_o
     lake.bucket.drops = note_listing
     assert len(lake.load("hive/")) == 90
     assert len(listings) == 1 + 3 and all(b"prefix=lake" in it for it in listings)
+
+
+def test_plain_files_with_uuids_load_from_beneath_an_external_named_data(lake):
+    """The first is named as Athena's are. One random UUID in ten begins with five digits, like the second."""
+    names = [f"athena/20260501_101500_00012_abcde_{UUID}.parquet", f"exports/2026/{UUID}.parquet"]
+    for name in names:
+        write(lake.folder / "data" / name)
+    lake.open("data")
+    for name in names:
+        assert len(lake.load(f"data/{name}")) == 3

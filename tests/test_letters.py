@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness import Upstream, patiently, until
+from harness import Upstream, outcome, patiently, until
 from harness.following import agree
 from harness.releases import release_of_format_30
 
@@ -147,3 +147,74 @@ def test_an_upgrade_builds_the_views_again_that_knew_only_ascii(launch):
         assert cluster.sql(f"SELECT * FROM {name}") == [(value,)], name
     cluster.sql("DELETE FROM t")
     assert [name for name in views if cluster.sql(f"SELECT * FROM {name}")] == []
+
+
+@pytest.fixture
+def beside_followed(cluster, stack):
+    """A table `f` that is followed in `C`, and Seamline's own table `t` with the same text."""
+    upstream = stack.enter_context(Upstream())
+    upstream.sql("CREATE TABLE f (id int PRIMARY KEY, w text)", "INSERT INTO f VALUES (1, 'Montréal')")
+    cluster.sql(f"CREATE TABLE f {upstream.source('f')}", "CREATE TABLE t (id int PRIMARY KEY, w text, doc jsonb)")
+    cluster.sql("""INSERT INTO t VALUES (1, 'Montréal', '{"city": "Montréal"}')""")
+    return cluster
+
+
+@pytest.mark.parametrize("test", ["upper(t.w) = upper(f.w)", "t.id = f.id AND upper(t.w) = upper('Montréal')"])
+def test_equal_texts_are_equal_in_upper_case_beside_a_followed_table(beside_followed, test):
+    """So they are in PostgreSQL, whatever its locale. A refusal would do too."""
+    with beside_followed.connect() as connection:
+        joined = outcome(connection, f"SELECT t.id FROM t JOIN f ON {test}")
+    assert joined.sqlstate == "0A000" or joined.rows == [(b"1",)]
+
+
+@pytest.mark.parametrize("test", ["upper(w) = upper('Montréal')", "doc ->> 'city' ILIKE 'MONTRÉAL'"])
+def test_a_plain_view_has_the_same_rows_when_it_is_joined_with_a_followed_table(beside_followed, test):
+    assert beside_followed.sql(f"CREATE VIEW v AS SELECT id FROM t WHERE {test}", "SELECT * FROM v") == [(1,)]
+    assert beside_followed.sql("SELECT id FROM v JOIN f USING (id)") == [(1,)]
+
+
+@pytest.mark.parametrize("column", ["t.w", 'f.w COLLATE "C.utf8"'])
+def test_a_materialized_views_column_keeps_unicode_beside_a_followed_table(beside_followed, column):
+    query = f"SELECT {column} AS w FROM t JOIN f USING (id)"
+    assert beside_followed.value(f"SELECT upper(w) FROM ({query}) v") == "MONTRÉAL"
+    beside_followed.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+    assert beside_followed.value("SELECT upper(w) FROM v") == "MONTRÉAL"
+
+
+def test_a_column_that_is_declared_in_c_has_the_case_of_c(oracle):
+    fill(oracle.run, 'COLLATE "C"')
+    oracle.same_as_read_and_view("SELECT upper(w), w ILIKE 'MONTRÉAL' FROM t", may_refuse=True)
+
+
+def test_collate_c_leaves_a_key_to_be_looked_up(cluster):
+    cluster.sql("CREATE TABLE k (w text PRIMARY KEY)")
+    for test in "w = 'a' COLLATE \"C\"", "w COLLATE \"C\" = 'a'", "w COLLATE \"C\" > 'a'":
+        plan = f"EXPLAIN SELECT * FROM k WHERE {test}"
+        assert cluster.sql(plan) == cluster.sql(plan.replace(' COLLATE "C"', "")), test
+
+
+def test_a_list_of_words_between_boundaries_may_have_any_number_of_letters(oracle):
+    words = [f"{letter}x" for letter in "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789é"]
+    oracle.run("CREATE TABLE t (w text)", "INSERT INTO t VALUES ('a Qx b'), ('aQx')")
+    oracle.same_as_read_and_view(rf"SELECT w FROM t WHERE w ~ '\y({'|'.join(words)})\y'")
+
+
+@pytest.mark.parametrize(
+    "kind, text",
+    [
+        ("VIEW", 'SELECT DISTINCT w FROM t ORDER BY w COLLATE "C"'),
+        ("MATERIALIZED VIEW", 'SELECT DISTINCT ON (w) w, lower(id::text) FROM t ORDER BY w COLLATE "C", id'),
+    ],
+    ids=["plain", "materialized"],
+)
+def test_a_view_of_format_30_that_is_ordered_in_c_can_be_read_after_an_upgrade(launch, kind, text):
+    with release_of_format_30():
+        cluster = launch(workers=1)
+    fill(cluster.sql)
+    before = sorted(cluster.sql(f"CREATE {kind} v AS {text}", "SELECT * FROM v"))
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    building = "SELECT count(*) FROM seamline.views WHERE state NOT IN ('ready', 'failed')"
+    until(lambda: patiently(cluster.value, building) == 0, "no view is being built")
+    assert sorted(cluster.sql("SELECT * FROM v")) == before

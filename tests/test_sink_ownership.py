@@ -186,3 +186,10 @@ def test_no_other_cluster_empties_the_table_of_a_sink_to_postgres(stack, launch,
     original.start()
     patiently(original.sql, "INSERT INTO t VALUES (4)")
     await_rows(4)
+
+
+def test_an_unrelated_sink_does_not_empty_the_topic_of_a_dropped_one(mock, topic, launch):
+    cluster = with_sink(launch(workers=1), mock, FILL, "CREATE TABLE u AS SELECT 7 AS id")
+    topic.await_rows(THREE)
+    with refused("22023"):
+        cluster.sql("DROP SINK s", sink(mock, "u", name="unrelated"))
