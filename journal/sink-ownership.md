@@ -4,6 +4,7 @@ A Kafka sink deletes the keys that its relation lacks. It took any topic that a 
 
 Since format 30 each message has two ids: the sink's signature, and a hash of its store's fingerprint, which no copy shares. So existing topics need no migration. A sink stops when it meets a newer one's message, so
 only a topic's newest writer can be running. A new sink takes the topic if that writer is of its own cluster and is no longer in the catalog. Anything else takes `take_over`.
+At first any name would do. A tester then showed that a mistyped topic empties what an unrelated, dropped sink has left, so the name must match too; it permits nothing by itself.
 
 That check alone left four holes:
 

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 import pytest
 from confluent_kafka import Producer
 
-from harness import known_issue, patiently, refused, shows_bug, until
+from harness import patiently, refused, until
 from harness.debezium import INT, KEEPS_NULLS, NOON_MS, OMITTED, TEXT, Debezium
 from harness.kafka import Tansu, await_offsets, await_state, first_release, mend_markers
 from harness.relay import Relay

@@ -281,6 +281,8 @@ def test_what_create_sink_refuses(mock, stack, small):
         small.sql("ALTER SINK s SET (primary_key = 'v')")
     with refused("22023", "messages of another producer"):
         small.sql(sink(mock, "t", name="other", topic="theirs", take_over="true"))
+    with refused("22023", 'messages of a sink named "s"'):
+        small.sql("DROP SINK s", sink(mock, "t", name="other"))
 
 
 @pytest.mark.parametrize("format", ["json", "avro"])

@@ -1,9 +1,6 @@
 """What an earlier release failed to store, no upgrade can bring back. journal/undecidable.md has the proofs."""
 
-import pyarrow as pa
-import pytest
-
-from harness import Stream, known_issue, patiently, refused, shows_bug
+from harness import Stream, patiently, refused
 from harness.releases import first_release, previous_release
 from test_fencing_tokens import SCHEMA, send
 

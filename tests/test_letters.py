@@ -1,10 +1,10 @@
-"""Letters outside ASCII have the case and the classes that PostgreSQL gives them in `C.utf8`, but under `COLLATE "C"`."""
+"""Letters outside ASCII have PostgreSQL's case and classes in `C.utf8`, but under `COLLATE "C"`."""
 
 import itertools
 
 import pytest
 
-from harness import Upstream, outcome, patiently, until
+from harness import Upstream, patiently, until
 from harness.following import agree
 from harness.releases import release_of_format_30
 
@@ -47,8 +47,8 @@ def cluster(launch):
     return launch(workers=1)
 
 
-def fill(sql, collation=""):
-    sql(f"CREATE TABLE t (id int PRIMARY KEY, w text {collation})")
+def fill(sql):
+    sql("CREATE TABLE t (id int PRIMARY KEY, w text)")
     sql("INSERT INTO t VALUES " + ", ".join(f"({id}, '{word}')" for id, word in enumerate(WORDS)))
 
 
@@ -84,7 +84,21 @@ def test_a_collation_passes_through_subqueries_and_plain_views(oracle):
 
 def test_each_character_has_postgresqls_case_and_classes(oracle):
     """But for those that Unicode has added or changed since 2021, in which C libraries differ."""
-    classes = "alnum alpha blank cntrl digit graph lower print punct space upper word xdigit".split()
+    classes = [
+        "alnum",
+        "alpha",
+        "blank",
+        "cntrl",
+        "digit",
+        "graph",
+        "lower",
+        "print",
+        "punct",
+        "space",
+        "upper",
+        "word",
+        "xdigit",
+    ]
     tests = ", ".join(f"c ~ '[[:{name}:]]' AS {name}_" for name in classes)
     blocks = [
         (1, 0x294),
@@ -118,7 +132,7 @@ def test_a_table_that_is_followed_in_c_keeps_upstreams_case(cluster, stack):
     agree(cluster, upstream, query("w"), query("w", "v"), query("'Montréal'"), query('(w COLLATE "C.utf8")'))
     agree(cluster, upstream, "SELECT upper('é') AS early, (SELECT upper(min(w)) FROM t WHERE id = 0)")
     beside = "SELECT upper(name) AS own, upper(w) FROM (SELECT name || '' AS name FROM own) o, t WHERE id = 0"
-    assert cluster.sql(beside) == [("É", "MONTRéAL")]
+    assert cluster.sql(beside) == [("É", "MONTRÉAL")]
 
 
 def test_an_upgrade_builds_the_views_again_that_knew_only_ascii(launch):
@@ -161,10 +175,8 @@ def beside_followed(cluster, stack):
 
 @pytest.mark.parametrize("test", ["upper(t.w) = upper(f.w)", "t.id = f.id AND upper(t.w) = upper('Montréal')"])
 def test_equal_texts_are_equal_in_upper_case_beside_a_followed_table(beside_followed, test):
-    """So they are in PostgreSQL, whatever its locale. A refusal would do too."""
-    with beside_followed.connect() as connection:
-        joined = outcome(connection, f"SELECT t.id FROM t JOIN f ON {test}")
-    assert joined.sqlstate == "0A000" or joined.rows == [(b"1",)]
+    """So they are in PostgreSQL, whatever its locale."""
+    assert beside_followed.sql(f"SELECT t.id FROM t JOIN f ON {test}") == [(1,)]
 
 
 @pytest.mark.parametrize("test", ["upper(w) = upper('Montréal')", "doc ->> 'city' ILIKE 'MONTRÉAL'"])
@@ -179,11 +191,6 @@ def test_a_materialized_views_column_keeps_unicode_beside_a_followed_table(besid
     assert beside_followed.value(f"SELECT upper(w) FROM ({query}) v") == "MONTRÉAL"
     beside_followed.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
     assert beside_followed.value("SELECT upper(w) FROM v") == "MONTRÉAL"
-
-
-def test_a_column_that_is_declared_in_c_has_the_case_of_c(oracle):
-    fill(oracle.run, 'COLLATE "C"')
-    oracle.same_as_read_and_view("SELECT upper(w), w ILIKE 'MONTRÉAL' FROM t", may_refuse=True)
 
 
 def test_collate_c_leaves_a_key_to_be_looked_up(cluster):

@@ -116,7 +116,7 @@ impl<'a> Suspect<'a> {
     /// Only ASCII letters had a case or a class, also in the constants that were computed when the view was created.
     fn knows_only_ascii_letters(&self) -> bool {
         const FUNCTIONS: [&str; 4] = ["Strings.Lower", "Strings.Upper", "Strings.Initcap", "Patterns."];
-        const SPELLINGS: [&str; 7] = ["lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
+        const SPELLINGS: [&str; 8] = ["substring", "lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
         let is_called = |part: &String| FUNCTIONS.iter().any(|it| part.starts_with(&format!("function {it}")));
         let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
         let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));

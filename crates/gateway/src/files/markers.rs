@@ -50,7 +50,7 @@ impl Markers {
             )));
         }
         match folders_of(url).filter(|folder| is_visible(folder)).last() {
-            Some(top) if may_be_cut_from_table(name_of(top), name_of(url)) => Err(refusal(format!(
+            Some(top) if may_be_cut_from_table(top, url) => Err(refusal(format!(
                 "\"{url}\" is named like a file of a Delta Lake, Iceberg or Hudi table, which may have deleted and replaced \
                  rows, and the folder above \"{top}\" would tell. If these are plain files, give --external the folder that has \
                  all partitions, or for a folder named \"data\" the one above it"
@@ -69,11 +69,15 @@ fn is_icebergs_metadata(name: &str) -> bool {
     !name.contains('/') && (is_version || is_manifest || name == "version-hint.text")
 }
 
-/// Whether the `top` folder that can be seen, and a `file` beneath it, are named like the inside of a table: a partition such as
-/// `day=1`, or Iceberg's `data`. All three formats put a UUID in each file's name, and Iceberg's writers a task's number before it.
-fn may_be_cut_from_table(top: &str, file: &str) -> bool {
-    let is_numbered = file.bytes().take(5).all(|it| it.is_ascii_digit());
-    (top.contains('=') || top == "data" && is_numbered) && has_uuid(file)
+/// Whether the `top` folder that can be seen, and the file at `url` beneath it, are named like the inside of a table: a partition such
+/// as `day=1`, or Iceberg's `data`. All three formats put a UUID in each file's name. Iceberg's begin with two numbers, as in
+/// `00000-0-<uuid>.parquet`, and lie in `data` or in its partitions.
+fn may_be_cut_from_table(top: &str, url: &str) -> bool {
+    let is_number = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+    let is_icebergs = matches!(Vec::from_iter(name_of(url).splitn(3, '-'))[..], [first, second, rest]
+        if first.len() == 5 && is_number(first) && is_number(second) && has_uuid(rest));
+    let has_only_partitions = folders_of(url).take_while(|it| *it != top).all(|it| name_of(it).contains('='));
+    name_of(top).contains('=') && has_uuid(name_of(url)) || name_of(top) == "data" && is_icebergs && has_only_partitions
 }
 
 fn has_uuid(name: &str) -> bool {

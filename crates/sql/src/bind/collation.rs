@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
-use super::ctype::{Ctypes, Origin};
+use super::ctype::Ctypes;
 use super::{Binder, Table};
 use crate::rel::Rel;
 use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
@@ -170,7 +170,7 @@ impl Binder<'_> {
 
     /// Must be called before expressions name the columns that `rel` computes.
     pub(super) fn note_collations(&mut self, rel: &Rel) {
-        if self.has_linguistic_default() || self.in_c.ctypes.may_differ() {
+        if self.has_linguistic_default() || self.in_c.ctypes.has_collate {
             self.in_c.learn(rel);
         }
     }
@@ -184,7 +184,7 @@ impl Binder<'_> {
         vars.filter(|(_, var)| is_in_default(var)).map(|(index, _)| index).collect()
     }
 
-    /// `COLLATE`, of a value that is collatable. The result is marked with a call that does nothing, where that matters.
+    /// `COLLATE`, of a value that is collatable. Calls that do nothing mark the result's order and its ctype.
     pub(super) fn collate(&mut self, value: Scalar, collation: Collation) -> Result<Scalar> {
         if collation == Collation::Default && self.has_linguistic_default() && self.in_c.has(&value) {
             return Err(refusal("COLLATE \"default\""));
@@ -194,19 +194,17 @@ impl Binder<'_> {
         if value.ty.foreign().is_some() {
             return Ok(value);
         }
-        let follows_postgres = self.in_c.ctypes.follows_postgres;
-        let is_ascii =
-            matches!(self.origin_of([&value]), Some(Origin::Column(Ctype::Ascii) | Origin::Collate(Ctype::Ascii)));
-        let in_unicode = Function::Unicode(Unicode::Collate);
-        let marks: &[Function] = match collation {
-            Collation::C if is_collated => &[],
-            Collation::C => &[Function::Cast],
-            Collation::CUtf8 if follows_postgres || is_ascii => &[Function::Cast, in_unicode],
-            Collation::Default if !follows_postgres && is_ascii => &[in_unicode],
-            Collation::CUtf8 | Collation::Default => &[],
+        let mark = |mark, value: Scalar| Scalar { ty: value.ty, node: Node::Call(mark, vec![value]) };
+        let needs_order = self.has_linguistic_default() && collation != Collation::Default && !self.in_c.has(&value);
+        let value = if needs_order { mark(Function::Cast, value) } else { value };
+        let ctype = match collation {
+            Collation::C => Ctype::Ascii,
+            Collation::CUtf8 => Ctype::Unicode,
+            Collation::Default if self.in_c.ctypes.has_collate => self.default_ctype(),
+            Collation::Default => return Ok(value),
         };
-        self.in_c.ctypes.has_collate |= !marks.is_empty();
-        Ok(marks.iter().fold(value, |value, &mark| Scalar { ty: value.ty, node: Node::Call(mark, vec![value]) }))
+        self.in_c.ctypes.has_collate = true;
+        Ok(mark(Function::Unicode(if ctype == Ctype::Ascii { Unicode::CollateC } else { Unicode::Collate }), value))
     }
 
     /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.

@@ -1,64 +1,96 @@
 //! Which characters of a text have a case and a class, as `upper`, `ILIKE` and regular expressions must know.
 //!
-//! Seamline's own text is in `C.utf8`, where all do. Only ASCII does under `COLLATE "C"`, in a `name`, and in the text of a
-//! PostgreSQL table that is followed: a query of that must give what it gives upstream. An expression takes after its operands,
-//! and a literal after the database, which is the followed one if the statement reads any.
+//! A query has one default, so that `upper(a) = upper(b)` holds for any equal texts. It is `C.utf8`, where all letters do. But a query
+//! that reads only tables followed from PostgreSQL must give what it gives upstream, so its default is `C`, where only ASCII does.
+//! A view keeps the default of its own query, whoever reads it.
+//!
+//! `COLLATE` overrides the default, and so does the type `name`, which is in `C`. An expression takes after its operands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
-use seamline_core::RelationId;
+use seamline_core::Catalog;
+use seamline_core::catalog::Relation;
 
-use super::{Binder, Table};
+use super::Binder;
 use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
 use crate::value::letters::Ctype;
 
 /// Where a text has its [`Ctype`] from. Among the operands of a call, the greatest decides.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Origin {
-    Column(Ctype),
+enum Origin {
+    /// A column of a table or a materialized view.
+    Default,
+    Name,
     Collate(Ctype),
 }
 
-/// The origins of the columns that are known to have one.
+/// The kinds of table that a query reads, through any views.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tables {
+    has_followed: bool,
+    has_own: bool,
+}
+
+impl Tables {
+    pub fn beneath(catalog: &Catalog, relation: &Relation) -> Self {
+        let (mut tables, mut pending, mut seen) = (Self::default(), vec![relation], BTreeSet::new());
+        while let Some(relation) = pending.pop() {
+            let Some(sql) = relation.sql() else {
+                *(if relation.follows_database() { &mut tables.has_followed } else { &mut tables.has_own }) = true;
+                continue;
+            };
+            let unseen = sql.references.iter().filter(|it| !it.is_literal && seen.insert(it.relation));
+            pending.extend(unseen.filter_map(|it| catalog.get(it.relation)).map(|it| &**it));
+        }
+        tables
+    }
+
+    pub fn default_ctype(self) -> Ctype {
+        if self.has_followed && !self.has_own { Ctype::Ascii } else { Ctype::Unicode }
+    }
+}
+
+/// What the binder knows of ctypes so far.
 #[derive(Clone, Default)]
 pub(super) struct Ctypes {
+    /// The computed columns that don't have the default.
     columns: BTreeMap<Id, Origin>,
-    /// Whether the statement reads a followed PostgreSQL table, as far as it is bound.
-    pub follows_postgres: bool,
-    /// Whether it has a `COLLATE` that matters, as far as it is bound.
+    tables: Tables,
+    /// The default of the view whose query is being bound.
+    pub of_view: Option<Ctype>,
+    /// The defaults that the statement's own calls have been bound with.
+    assumed: BTreeSet<Ctype>,
+    /// Whether it has a `COLLATE`. Until then, computed columns are not tracked.
     pub has_collate: bool,
-    /// Whether a call has been bound that depends on the ctype.
-    has_call: bool,
 }
 
 impl Ctypes {
-    /// Whether any column may differ from the default. Until then, computed columns are not tracked.
-    pub fn may_differ(&self) -> bool {
-        self.follows_postgres || self.has_collate
+    pub fn note_read(&mut self, Tables { has_followed, has_own }: Tables) {
+        self.tables.has_followed |= has_followed;
+        self.tables.has_own |= has_own;
     }
 
-    /// Whether the statement must be bound again, by a binder that knows from the start that it follows PostgreSQL.
+    /// Whether a table that was met after a call has changed the default, so that the statement must be bound again.
     pub fn needs_hindsight(&self) -> bool {
-        self.follows_postgres && self.has_call
+        self.assumed.iter().any(|&ctype| ctype != self.tables.default_ctype())
     }
 
-    /// What such a binder starts with.
+    /// What the binder then starts with.
     pub fn with_hindsight(&self) -> Self {
-        Self { follows_postgres: self.follows_postgres, ..Self::default() }
+        Self { tables: self.tables, ..Self::default() }
     }
 
     #[recursive]
     fn of(&self, value: &Scalar) -> Option<Origin> {
-        let of_type = (value.ty == Type::Name).then_some(Origin::Column(Ctype::Ascii));
+        let of_type = (value.ty == Type::Name).then_some(Origin::Name);
         match &value.node {
             _ if !value.ty.element().unwrap_or(value.ty).is_collatable() => None,
             Node::Literal(_) => of_type,
-            Node::Column(id) => of_type.max(self.columns.get(id).copied()),
+            Node::Column(id) => self.columns.get(id).copied().or(of_type).or(Some(Origin::Default)),
             Node::Call(Function::Unicode(Unicode::Collate), _) => Some(Origin::Collate(Ctype::Unicode)),
-            // Only `COLLATE "C"` makes such a cast.
-            Node::Call(Function::Cast, of) if of[0].ty == value.ty => Some(Origin::Collate(Ctype::Ascii)),
+            Node::Call(Function::Unicode(Unicode::CollateC), _) => Some(Origin::Collate(Ctype::Ascii)),
             Node::Call(_, operands) => operands.iter().filter_map(|operand| self.of(operand)).max().or(of_type),
         }
     }
@@ -72,24 +104,12 @@ impl Ctypes {
 }
 
 impl Binder<'_> {
-    /// Notes the columns of a scan of a table or a materialized view.
-    pub(super) fn note_stored_ctypes(&mut self, id: RelationId, scan: &Table) {
-        let catalog = self.context.catalog;
-        let is_followed = |id| catalog.get(id).and_then(|it| it.source.as_ref()).is_some_and(|it| it.slot.is_some());
-        let follows = !self.followed.is_empty() && catalog.with_all_upstream(id).into_iter().any(is_followed);
-        let origin = Origin::Column(if follows { Ctype::Ascii } else { Ctype::Unicode });
+    /// The ctype of the query that is being bound, for text without a `COLLATE`.
+    pub(super) fn default_ctype(&mut self) -> Ctype {
         let ctypes = &mut self.in_c.ctypes;
-        ctypes.follows_postgres |= follows;
-        let texts = scan.columns.iter().map(|it| it.var).filter(|it| it.ty.element().unwrap_or(it.ty).is_collatable());
-        ctypes.columns.extend(texts.map(|var| (var.id, origin)));
-    }
-
-    /// The origin of the ctype that a call with these operands goes by.
-    pub(super) fn origin_of<'s>(&mut self, operands: impl IntoIterator<Item = &'s Scalar>) -> Option<Origin> {
-        if self.in_c.ctypes.may_differ() {
-            self.learn_scopes();
-        }
-        operands.into_iter().filter_map(|operand| self.in_c.ctypes.of(operand)).max()
+        let default = ctypes.of_view.unwrap_or(ctypes.tables.default_ctype());
+        ctypes.assumed.extend(ctypes.of_view.is_none().then_some(default));
+        default
     }
 
     /// The twin of `function` for `C.utf8`, if it has one and these operands are in that collation.
@@ -99,11 +119,14 @@ impl Binder<'_> {
         operands: impl IntoIterator<Item = &'s Scalar>,
     ) -> Option<Function> {
         let twin = Unicode::twin_of(function)?;
-        self.in_c.ctypes.has_call = true;
-        let is_unicode = match self.origin_of(operands) {
-            Some(Origin::Collate(ctype) | Origin::Column(ctype)) => ctype == Ctype::Unicode,
-            None => !self.in_c.ctypes.follows_postgres,
+        if self.in_c.ctypes.has_collate {
+            self.learn_scopes();
+        }
+        let ctype = match operands.into_iter().filter_map(|operand| self.in_c.ctypes.of(operand)).max() {
+            Some(Origin::Collate(ctype)) => ctype,
+            Some(Origin::Name) => Ctype::Ascii,
+            Some(Origin::Default) | None => self.default_ctype(),
         };
-        is_unicode.then_some(twin)
+        (ctype == Ctype::Unicode).then_some(twin)
     }
 }

@@ -9,6 +9,7 @@ use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::source::{EnumLabel, OddCase, UpstreamTypes};
 
+use super::ctype::Tables;
 use super::expr::Value;
 use super::{Binder, Table};
 use crate::rel::Sort;
@@ -18,6 +19,7 @@ use crate::value::{Foreign, Type};
 impl<'a> Binder<'a> {
     /// Records the followed tables under a relation that the statement reads. Fails if its query would now fail upstream.
     pub(super) fn note_followed(&mut self, relation: &'a Relation) -> Result<()> {
+        self.in_c.ctypes.note_read(Tables::beneath(self.context.catalog, relation));
         for types in self.context.catalog.upstream_types(relation)? {
             self.in_c.lacks_guards |=
                 self.in_c.has_guardable_call && types.needs_guards() && !self.followed.contains(&types);
@@ -185,9 +187,8 @@ impl<'a> Binder<'a> {
     /// A call that changes the case of `text`, made to fail also on ASCII text that upstream's default collation would treat
     /// otherwise. The collation is that of `text` and of what it is `compared` with.
     pub(super) fn change_case(&mut self, function: Strings, text: Scalar, compared: Option<&Scalar>) -> Scalar {
-        if let Some(twin) = self.in_unicode(Function::Strings(function), once(&text).chain(compared)) {
-            return Scalar::call(twin, vec![text], Type::Text);
-        }
+        let twin = self.in_unicode(Function::Strings(function), once(&text).chain(compared));
+        self.in_c.has_guardable_call = true;
         let has_odd_case = self.followed.iter().any(|types| types.odd_case != OddCase::default());
         let is_in_c = has_odd_case && once(&text).chain(compared).any(|it| self.is_in_c(it));
         let odd = self.followed.iter().map(|types| match function {
@@ -202,7 +203,10 @@ impl<'a> Binder<'a> {
             true => text,
             false => call(Strings::RequireNoneOf, vec![text, Scalar::literal(Type::Text, &odd)]),
         };
-        call(function, self.guard_collation(Function::Strings(function), vec![text]))
+        match twin {
+            Some(twin) => Scalar::call(twin, vec![text], Type::Text),
+            None => call(function, self.guard_collation(Function::Strings(function), vec![text])),
+        }
     }
 }
 

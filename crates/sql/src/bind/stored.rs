@@ -13,6 +13,7 @@ use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Reference, Relation, Sql, SystemColumns};
 use seamline_core::{RelationId, Result, SqlState};
 
+use super::ctype::Tables;
 use super::{Binder, Output, Table, Zones};
 use crate::introspect::earlier_columns::seen;
 use crate::introspect::pg_catalog::is_catalogs;
@@ -95,7 +96,10 @@ impl<'a> Binder<'a> {
                 binder.zones = Zones { operations: operations.clone(), ..Zones::all(sql.zone.clone()) };
                 (binder.stored_references, binder.system_columns) = (sql.references.clone(), system_columns.clone());
                 binder.rebound = sql.is_materialized.then_some(id).or(binder.rebound);
+                let default = Tables::beneath(binder.context.catalog, view).default_ctype();
+                let outer = binder.in_c.ctypes.of_view.replace(default);
                 let table = binder.query(&query);
+                binder.in_c.ctypes.of_view = outer;
                 *reads = std::mem::take(&mut binder.system_reads);
                 with_width_of(view, table?)
             })

@@ -366,6 +366,10 @@ impl Scalar {
 
     /// A value that is stored alike just when SQL calls two of these equal, and that sorts as they do.
     pub fn key(self) -> Self {
+        // A collation's ctype has no say in order or equality.
+        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC), marked) = &self.node {
+            return marked[0].clone().key();
+        }
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
             Type::Character(None) => self.cast(Type::Text),
@@ -505,14 +509,14 @@ impl Scalar {
         use Function::*;
         let safe = match &self.node {
             Node::Column(_) | Node::Literal(_) | Node::Call(OrNull, _) => true,
-            Node::Call(Cast, from) => {
-                from[0].ty == self.ty && self.ty.is_collatable() || cast::is_safe(from[0].ty, self.ty)
-            }
+            Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
             Node::Call(Strings(self::Strings::Like), arguments) => {
                 arguments[1].as_literal().flatten().is_some_and(|pattern| !like::ends_in_escape(pattern))
             }
             Node::Call(Strings(function), _) => matches!(function, self::Strings::Lower | self::Strings::Length),
-            Node::Call(Unicode(function), _) => matches!(function, self::Unicode::Lower | self::Unicode::Collate),
+            Node::Call(Unicode(function), _) => {
+                matches!(function, self::Unicode::Lower | self::Unicode::Collate | self::Unicode::CollateC)
+            }
             Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }

@@ -69,12 +69,16 @@ impl Patterns {
     ) -> Result<ArrayRef> {
         let [texts, patterns, thirds, letters] =
             [0, 1, 2, rows.0.len() - 1].map(|index| reader::<&str>(&rows.0[index]));
-        let mut last: Option<((&str, &str), Flags, Regex)> = None;
+        let mut last_by_ctype: [Option<((&str, &str), Flags, Regex)>; 2] = [None, None];
         rows.each(|row| {
             let (Some(text), Some(third), Some(source)) = (texts(row), thirds(row), patterns(row).zip(letters(row)))
             else {
                 return Ok(None);
             };
+            // Within ASCII the ctypes agree, and `C` has the quicker automata.
+            let is_ascii = || text.is_ascii() && source.0.is_ascii() && !may_have_code(source.0);
+            let ctype = if ctype == Ctype::Ascii || is_ascii() { Ctype::Ascii } else { ctype };
+            let last = &mut last_by_ctype[ctype as usize];
             if last.as_ref().is_none_or(|last| last.0 != source) {
                 let flags = Flags::parse(source.1)?;
                 if flags.is_global && !matches!(self, Self::Replace | Self::Matches) {
@@ -82,12 +86,17 @@ impl Patterns {
                         SqlState::INVALID_ARGUMENT.error("this function does not support the \"global\" option")
                     );
                 }
-                last = Some((source, flags, Regex::new(source.0, flags, ctype, wanted)?));
+                *last = Some((source, flags, Regex::new(source.0, flags, ctype, wanted)?));
             }
             let (_, flags, regex) = last.as_mut().expect("a pattern");
             f(regex, text, third, *flags)
         })
     }
+}
+
+/// Whether a pattern may spell a character by its code, as in `\u212A`.
+fn may_have_code(pattern: &str) -> bool {
+    pattern.as_bytes().windows(2).any(|pair| matches!(pair, [b'\\', b'u' | b'U' | b'x']))
 }
 
 fn all(regex: &mut Regex, text: &str) -> impl Iterator<Item = Range<usize>> {

@@ -19,6 +19,8 @@ pub enum Unicode {
     Patterns(Patterns),
     /// `COLLATE "C.utf8"`: its argument, marked for the binder.
     Collate,
+    /// The same for `COLLATE "C"`.
+    CollateC,
 }
 
 impl Unicode {
@@ -36,7 +38,7 @@ impl Unicode {
     pub(super) fn apply(self, rows: Rows) -> Result<ArrayRef> {
         let is_ascii = || rows.0[0].as_string::<i32>().is_ascii();
         match self {
-            Self::Collate => Ok(rows.0[0].clone()),
+            Self::Collate | Self::CollateC => Ok(rows.0[0].clone()),
             Self::Patterns(function) => function.apply(Ctype::Unicode, rows),
             Self::Lower if is_ascii() => Strings::Lower.apply(rows),
             Self::Upper if is_ascii() => Strings::Upper.apply(rows),

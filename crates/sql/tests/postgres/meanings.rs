@@ -30,7 +30,7 @@ const IN_A_ZONE: &str = "/* in a zone */";
 
 /// The functions that no view has, or only one on a followed table or with a range join.
 const OUT_OF_REACH: &str = "Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
-    Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName Unicode.Collate \
+    Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
     UnsupportedOnError";
 
 /// One line of `values.txt`: a name, a type unless that is the name, and the values between bars.

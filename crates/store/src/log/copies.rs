@@ -6,10 +6,13 @@
 //! > A listing from any number has the highest copy, unless it is empty. And an empty one is never believed on the hint's word.
 
 use std::future::pending;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use seamline_core::Result;
+use bytes::Bytes;
+use seamline_core::{Epoch, Result, SqlState};
 
 use super::mirror::{FOLDER, Mirror, TAKEOVERS, number_of};
+use super::{Entry, decode};
 use crate::Bucket;
 
 /// How many numbers are kept behind the latest, so that a listing that overlaps a trim still finds recent copies.
@@ -56,6 +59,27 @@ impl Mirror {
         list_from(&self.bucket, FOLDER, trim_point(&self.bucket).await?.min(latest.saturating_sub(KEPT))).await
     }
 
+    /// The copy in `bucket` of an entry with the commit of `epoch`, which the caller knows to be a recent one of the log.
+    /// Its `time`, to the microsecond, tells it from another cluster's of the same number. Its stored bytes come with it.
+    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<(Entry, Bytes)> {
+        let micros = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let mut files = untrimmed_files(bucket).await?;
+        files.sort();
+        for (_, name) in files.iter().rev() {
+            // It may have been trimmed since it was listed.
+            let Ok(bytes) = bucket.get_file(FOLDER, name).await else { continue };
+            let entry = decode(&bytes)?;
+            if entry
+                .commit
+                .as_ref()
+                .is_some_and(|commit| commit.epoch == epoch && micros(commit.barrier_at) == micros(time))
+            {
+                return Ok((entry, bytes));
+            }
+        }
+        Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
+    }
+
     /// Deletes the copies that are well behind entry `latest`, which the log has taken.
     pub async fn trim(&self, latest: u64) -> Result<()> {
         let is_old = |name: &str| number_of(name).is_some_and(|number| number + KEPT < latest);
@@ -75,7 +99,7 @@ impl Mirror {
 }
 
 /// The copies in `bucket`, for a caller that knows no recent number.
-pub(super) async fn untrimmed_files(bucket: &Bucket) -> Result<Files> {
+async fn untrimmed_files(bucket: &Bucket) -> Result<Files> {
     let point = trim_point(bucket).await?;
     let files = list_from(bucket, FOLDER, point).await?;
     if files.is_empty() && point > 1 { list_from(bucket, FOLDER, 0).await } else { Ok(files) }
@@ -93,12 +117,14 @@ async fn below_all_copies(bucket: &Bucket, recent: u64) -> Result<u64> {
 
 /// The trim point, or 0 if none can be made out.
 async fn trim_point(bucket: &Bucket) -> Result<u64> {
-    let text = if bucket.is_folder() { None } else { bucket.find_file(TRIM_POINT.0, TRIM_POINT.1).await? };
+    let text = if bucket.is_folder() { None } else { Box::pin(bucket.find_file(TRIM_POINT.0, TRIM_POINT.1)).await? };
     Ok(text.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).unwrap_or(0))
 }
 
 /// The files of `folder` from `number` on. Entries are numbered from 1.
 async fn list_from(bucket: &Bucket, folder: &str, number: u64) -> Result<Files> {
-    let names = bucket.list_files_after(folder, Some(&format!("{:020}", number.max(1)))).await?;
+    let start = format!("{:020}", number.max(1));
+    // A listing's future is large, and a takeover holds several at once.
+    let names = Box::pin(bucket.list_files_after(folder, Some(&start))).await?;
     Ok(names.into_iter().filter_map(|name| Some((number_of(&name)?, name))).collect())
 }

@@ -20,14 +20,13 @@
 //! no copy can have yet, for the leader to find; and a leader that commits nothing writes a *pulse*, for a rebuild to see.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
-use seamline_core::{Epoch, Error, Incarnation, ObjectName, Result, SqlState, Timeline};
+use seamline_core::{Error, Incarnation, ObjectName, Result, SqlState, Timeline};
 
-use super::copies::untrimmed_files;
 use super::{CommitLog, Entry, RETRY_AFTER, decode, encode};
 use crate::Bucket;
 use crate::bucket::without_login;
@@ -260,27 +259,6 @@ impl Mirror {
             )));
         }
         Ok((highest, files, latest))
-    }
-
-    /// The copy in `bucket` of an entry with the commit of `epoch`, which the caller knows to be a recent one of the log.
-    /// Its `time`, to the microsecond, tells it from another cluster's of the same number. Its stored bytes come with it.
-    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<(Entry, Bytes)> {
-        let micros = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        let mut files = untrimmed_files(bucket).await?;
-        files.sort();
-        for (_, name) in files.iter().rev() {
-            // It may have been trimmed since it was listed.
-            let Ok(bytes) = bucket.get_file(FOLDER, name).await else { continue };
-            let entry = decode(&bytes)?;
-            if entry
-                .commit
-                .as_ref()
-                .is_some_and(|commit| commit.epoch == epoch && micros(commit.barrier_at) == micros(time))
-            {
-                return Ok((entry, bytes));
-            }
-        }
-        Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
     }
 
     /// Among rivals for one number, at most one brings a new commit. That one is chosen, as it may have won. Its stored

@@ -10,7 +10,7 @@ use std::ops::Range;
 use futures::executor::block_on;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::Consumer as _;
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Relation, name};
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{Catalog, Result, SqlState};
 use seamline_sql::{Field, Type};
@@ -75,10 +75,15 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
         return Err(invalid(format!("the sink \"{}\" already writes to topic \"{topic}\"; drop it first", other.name)));
     }
     let owner = predecessor.as_ref().map(|it| &it.writer);
-    if let Some(owner) = owner.filter(|it| !takes_over && !it.is_gone(&cluster, topic, catalog, vault)) {
+    // A mistyped topic must not replace what an unrelated sink has left. A schema may have been renamed since.
+    let is_created_again = |owner: &Writer| {
+        name::split(&owner.signature.name).1 == name::split(&sink.name).1
+            && owner.is_gone(&cluster, topic, catalog, vault)
+    };
+    if let Some(owner) = owner.filter(|it| !takes_over && !is_created_again(it)) {
         return Err(invalid(format!(
             "topic \"{topic}\" has messages of {}, whose keys this sink would delete; use another topic, or add \
-             {TAKE_OVER} = 'true' to stop that sink and replace its rows",
+             {TAKE_OVER} = 'true' to replace its rows, and stop it if it runs",
             owner.describe(&cluster)
         )));
     }

@@ -3,7 +3,7 @@
 //! > A sink overwrites another's messages only if that was a dropped sink of its own cluster, or it was created with `take_over`.
 //!
 //! Each message names its [`Writer`] by the ids of its cluster and its sink. A sink that meets a newer one's message stops, so only
-//! a topic's newest writer can be running. `CREATE SINK` asks whether [that one is gone](Writer::is_gone). An empty topic shows
+//! a topic's newest writer can be running. `CREATE SINK` asks whether [that one is gone](Writer::is_gone), and had its name. An empty topic shows
 //! no owner, so each round asks [the same](Overwrites::check) of the messages that it reads back, before it sends anything.
 
 use seamline_core::catalog::Relation;
@@ -47,7 +47,7 @@ impl Writer {
         let name = &self.signature.name;
         match &self.cluster[..] {
             [] => format!("a sink named \"{name}\" of an unknown cluster"),
-            own if own == cluster.as_bytes() => format!("a sink named \"{name}\" that this cluster may still run"),
+            own if own == cluster.as_bytes() => format!("a sink named \"{name}\" of this cluster"),
             other => format!("a sink named \"{name}\" of another cluster ({})", String::from_utf8_lossy(other)),
         }
     }

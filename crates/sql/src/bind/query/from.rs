@@ -401,11 +401,9 @@ impl Binder<'_> {
             columns.map(|(name, ty)| Output { name: name.into(), var: self.ids.var(ty), untyped: None }).collect();
         let sql = if let Source::Relation(_, relation) = &source { relation.sql() } else { None };
         let in_default = sql.map(|sql| sql.in_default_collation.clone()).unwrap_or_default();
-        let relation = if let Source::Relation(id, _) = &source { Some(*id) } else { None };
         let table =
             Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns };
         self.note_stored_collations(&table, &in_default);
-        relation.into_iter().for_each(|id| self.note_stored_ctypes(id, &table));
         table
     }
 

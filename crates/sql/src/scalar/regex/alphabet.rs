@@ -4,10 +4,10 @@
 //! find the boundaries of their words. So a pattern with such classes is compiled over symbols, and the text is translated as
 //! it is scanned. `\ycafé\y` has six: `c`, `a`, `f`, `é`, any other character of a word, and any other character.
 //!
-//! A symbol is itself a character. The automaton's anchors know only ASCII, so a set of a word's characters gets an ASCII letter,
-//! digit or `_`, and the newline stays itself.
+//! A symbol is a few bytes. The automaton's anchors know only ASCII, so the symbols of a word's characters are ASCII letters, and
+//! the newline stays itself.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind};
 use seamline_core::Result;
@@ -16,13 +16,35 @@ use seamline_core::cancel::checkpoint;
 use super::parse::{Atom, Branches, too_complex};
 use crate::value::letters::{Ctype, range};
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Symbol {
+    /// A capital letter and a small one, so that no match can begin between them.
+    InWord(u8, u8),
+    /// The UTF-8 of a character that is not an ASCII letter, a digit or `_`.
+    Other(char),
+}
+
+impl Symbol {
+    #[inline]
+    pub fn bytes(self, buffer: &mut [u8; 4]) -> &mut [u8] {
+        let length = match self {
+            Self::InWord(first, second) => {
+                *buffer = [first, second, 0, 0];
+                2
+            }
+            Self::Other(c) => c.encode_utf8(buffer).len(),
+        };
+        &mut buffer[..length]
+    }
+}
+
 pub struct Alphabet {
     /// The first character of each run of characters with one symbol, in order.
     starts: Vec<char>,
     /// The symbol of each run.
-    symbols: Vec<char>,
+    symbols: Vec<Symbol>,
     /// The symbol of each ASCII character.
-    of_ascii: Vec<char>,
+    of_ascii: Vec<Symbol>,
 }
 
 impl Alphabet {
@@ -40,17 +62,16 @@ impl Alphabet {
                 classes.push(class);
             }
         }
-        let alphabet = Self::of(&classes, has_word_anchor)?;
+        let alphabet = Self::of(&classes)?;
         for atom in atoms {
             let Some(class) = members(atom) else { continue };
-            let symbols = runs(&alphabet.starts, &class).map(|run| alphabet.symbols[run]);
-            *atom = Hir::class(Class::Unicode(ClassUnicode::new(symbols.map(|it| ClassUnicodeRange::new(it, it)))));
+            *atom = any_of(runs(&alphabet.starts, &class).map(|run| alphabet.symbols[run]).collect());
         }
         Ok(alphabet)
     }
 
     /// The alphabet that tells these classes apart. The first is the newline, and the second the characters of words.
-    fn of(classes: &[ClassUnicode], has_word_anchor: bool) -> Result<Self> {
+    fn of(classes: &[ClassUnicode]) -> Result<Self> {
         let bounds = |it: &ClassUnicodeRange| [Some(it.start()), (it.end()..=char::MAX).nth(1)];
         let mut starts = Vec::from_iter(classes.iter().flat_map(ClassUnicode::iter).flat_map(bounds).flatten());
         starts.push('\0');
@@ -60,14 +81,15 @@ impl Alphabet {
         for (index, class) in classes.iter().enumerate() {
             runs(&starts, class).for_each(|run| memberships[run].push(index));
         }
-        let is_word = |c: &char| has_word_anchor && (c.is_ascii_alphanumeric() || *c == '_');
-        let mut for_words = ('0'..='z').filter(is_word);
-        let mut for_others = ('\0'..=char::MAX).filter(|c| *c != '\n' && !is_word(c));
+        let mut for_words =
+            (b'A'..=b'Z').flat_map(|first| (b'a'..=b'z').map(move |second| Symbol::InWord(first, second)));
+        let is_free = |c: &char| !c.is_ascii_alphanumeric() && !matches!(c, '\n' | '_');
+        let mut for_others = ('\0'..=char::MAX).filter(is_free).map(Symbol::Other);
         let mut known = HashMap::new();
         let symbol = |membership: Vec<usize>| {
             let first = membership.first().copied();
             let symbol = known.entry(membership).or_insert_with(|| match first {
-                Some(0) => Some('\n'),
+                Some(0) => Some(Symbol::Other('\n')),
                 Some(1) => for_words.next(),
                 _ => for_others.next(),
             });
@@ -79,9 +101,22 @@ impl Alphabet {
     }
 
     #[inline]
-    pub fn symbol(&self, c: char) -> char {
+    pub fn symbol(&self, c: char) -> Symbol {
         self.of_ascii.get(c as usize).copied().unwrap_or_else(|| self.symbols[run_of(&self.starts, c)])
     }
+}
+
+/// The expression that matches any one of these symbols.
+fn any_of(symbols: BTreeSet<Symbol>) -> Hir {
+    let (mut branches, mut others) = (Vec::new(), Vec::new());
+    for symbol in symbols {
+        match symbol {
+            Symbol::InWord(first, second) => branches.push(Hir::literal([first, second])),
+            Symbol::Other(c) => others.push(ClassUnicodeRange::new(c, c)),
+        }
+    }
+    branches.push(Hir::class(Class::Unicode(ClassUnicode::new(others))));
+    Hir::alternation(branches)
 }
 
 fn run_of(starts: &[char], c: char) -> usize {

@@ -84,7 +84,7 @@ impl Automaton {
         }
     }
 
-    /// Like [`Self::scan`], but the DFA reads the UTF-8 of each character's symbol.
+    /// Like [`Self::scan`], but the DFA reads each character's symbol.
     fn scan_symbols(
         &mut self,
         alphabet: &Alphabet,
@@ -96,16 +96,15 @@ impl Automaton {
         let beside =
             |at: usize, is_before| if is_before { text[..at].chars().next_back() } else { text[at..].chars().next() };
         let (mut at, end) = if is_reverse { (range.end, range.start) } else { (range.start, range.end) };
-        // To an anchor, all symbols outside ASCII are alike.
-        let behind = beside(at, !is_reverse).map(|c| alphabet.symbol(c).min('\u{80}') as u8);
+        // To an anchor, all bytes of a symbol are alike.
+        let behind = beside(at, !is_reverse).map(|c| alphabet.symbol(c).bytes(&mut [0; 4])[0]);
         let mut state = self.start(behind);
         for step in 0.. {
             if step % STRIDE == 0 {
                 checkpoint(STRIDE);
             }
             let (next, mut buffer) = (beside(at, is_reverse), [0; 4]);
-            let length = next.map_or(0, |c| alphabet.symbol(c).encode_utf8(&mut buffer).len());
-            let bytes = &mut buffer[..length];
+            let bytes = next.map(|c| alphabet.symbol(c).bytes(&mut buffer)).unwrap_or_default();
             if is_reverse {
                 bytes.reverse();
             }
