@@ -56,7 +56,8 @@ fn commits_carry_the_last_whole_result_across_a_recovery_until_the_view_has_rejo
     assert_eq!([last_whole(&story, V), last_whole(&story, W)], [Some(whole); 2]);
     story.has_caught_up = true;
     assert_eq!(attempts(story.skip().wait(300)), 1);
-    assert_eq!(story.commit.unwrap().trailing, Default::default());
+    let trailing = story.commit.unwrap().trailing;
+    assert_eq!((trailing.views().count(), trailing.records().count()), (0, 0));
 }
 
 #[test]
