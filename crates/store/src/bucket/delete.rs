@@ -11,13 +11,9 @@ use object_store::path::Path;
 use seamline_core::{ObjectName, Result};
 
 use super::hedge::unhedged;
-use super::s3::S3;
+use super::s3::{DELETE_BATCH, DELETE_BATCHES_AT_ONCE, S3};
 use super::{Bucket, METADATA_REPLICAS, OBJECTS, unavailable};
 
-/// The most objects that one request deletes. S3 would take 500 with their metadata replicas, but SeaweedFS deletes a request's
-/// keys in turn, and has taken 0.1 s for an object. Many small requests stay far below the timeout, and delete 1,000 a second.
-pub(super) const DELETE_BATCH: usize = 16;
-pub(super) const DELETE_BATCHES_AT_ONCE: usize = 128;
 /// In a folder each object takes two threads, for itself and its metadata replica, and some must be left for the log.
 const DELETES_AT_ONCE_IN_A_FOLDER: usize = 32;
 /// How many small files are deleted at once, unless one request takes many.

@@ -21,7 +21,6 @@ use seamline_core::ObjectName;
 use tokio::time::{Instant, sleep};
 
 use super::Bucket;
-use super::delete::{DELETE_BATCH, DELETE_BATCHES_AT_ONCE};
 use super::failure::{Failure, is_bulk_delete_refused};
 use super::hedge::{Attempt, Direction, Priority, no_answer, unhedged};
 
@@ -32,6 +31,10 @@ const PAUSE_PER_EMPTY_PAGE: Duration = Duration::from_secs(1);
 /// How long one page may take while the store answers other requests, and how often that is checked.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// The most objects that one request deletes. S3 would take 500 with their metadata replicas, but SeaweedFS deletes a request's
+/// keys in turn, and has taken 0.1 s for an object. Many small requests stay far below the timeout, and delete 1,000 a second.
+pub(super) const DELETE_BATCH: usize = 16;
+pub(super) const DELETE_BATCHES_AT_ONCE: usize = 128;
 /// The pause after a whole round of deletions has been turned away. S3's limits are for each second.
 const DELETE_PAUSE: Duration = Duration::from_secs(1);
 /// How long deletions are retried while none succeeds.
