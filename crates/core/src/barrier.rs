@@ -222,8 +222,8 @@ pub struct BuildProgress {
     pub stage_done: bool,
     /// Whether it is further behind the live changes than it means to be.
     pub is_behind: bool,
-    /// Whether its output waits for a bulk shuffle that has been under way for long.
-    pub awaits_bulk_shuffle: bool,
+    /// Whether some of its output has long been on its way to the store.
+    pub awaits_uploads: bool,
     /// Why it was last left out of an epoch, if it is ready.
     pub overrun: Option<Overrun>,
     /// The rows of upstream tables and views that the scans of these partitions have passed on.

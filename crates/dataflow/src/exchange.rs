@@ -11,7 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::{BulkWrite, Dml, Seen, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted};
+use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::host::quota::Demand;
@@ -78,6 +78,13 @@ impl Piece {
         }
     }
 
+    /// The size of some pieces, for each of their owners.
+    pub fn bytes_by_owner<'a>(pieces: impl IntoIterator<Item = &'a Self>) -> BTreeMap<WorkerIndex, u64> {
+        let mut bytes = BTreeMap::new();
+        pieces.into_iter().for_each(|piece| *bytes.entry(piece.owner).or_default() += piece.bytes());
+        bytes
+    }
+
     /// About what its rows take once they are unpacked.
     pub fn unpacked_bytes(&self) -> usize {
         match &self.rows {
@@ -85,6 +92,18 @@ impl Piece {
             Form::Loose(loose) => loose.bytes(),
         }
     }
+}
+
+/// One receiver's part of a backfill's [shipment](crate::runtime::shipment), for one arrangement.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Delivery {
+    Rows(Piece),
+    /// Pointers to runs in the bucket. They may have a scan's output, or only that of catching up.
+    Stored {
+        id: ArrangementId,
+        layer: Trace,
+        is_scan: bool,
+    },
 }
 
 /// The pieces of one arrangement that have come to their owner.
@@ -204,34 +223,8 @@ pub struct Frame {
     goes_on: bool,
     /// The views that the sender has stopped since its last frame.
     overruns: Vec<(RelationId, Overrun)>,
-    bulk_shuffle: BulkShuffleStatus,
-}
-
-/// A series of bulk shuffles, with links of its own. None waits for a bulk shuffle of another.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ShuffleLane {
-    /// For any view that has little output on every worker.
-    Small,
-    /// For the large output of views whose readers wait.
-    CatchUps,
-    /// For the large output of new views.
-    Backfills,
-}
-
-impl ShuffleLane {
-    /// In the order of their discriminants.
-    pub const ALL: [Self; 3] = [Self::Small, Self::CatchUps, Self::Backfills];
-}
-
-/// What a worker tells all others of the bulk shuffles at the end of an epoch, or the union of what all have told.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct BulkShuffleStatus {
-    /// For each lane, whether its last bulk shuffle has yet to arrive.
-    pub is_under_way: [bool; ShuffleLane::ALL.len()],
-    /// The views whose output is too much for the small lane.
-    pub large: BTreeSet<RelationId>,
-    /// The views whose output is to wait no longer.
-    pub due: BTreeSet<RelationId>,
+    /// The output of backfills, in an epoch's first round.
+    pub(crate) deliveries: Vec<Delivery>,
 }
 
 /// What a worker tells all others in a round of flows, or the sum of what all have told.
@@ -266,12 +259,7 @@ impl Exchange {
         (0..self.workers).map(|_| Frame::default()).collect()
     }
 
-    /// Sends rows to their owners. Returns those that belong here, and all workers' statuses added up.
-    pub async fn route(&self, pieces: Vec<Piece>, own: RoundStatus) -> Result<(Vec<Piece>, RoundStatus)> {
-        self.route_with_bundles(pieces, Vec::new(), own).await.map(|(pieces, _, all)| (pieces, all))
-    }
-
-    /// The same, where some rows are in bundles.
+    /// Sends rows to their owners, some in bundles. Returns those that belong here, and all workers' statuses added up.
     pub async fn route_with_bundles(
         &self,
         pieces: Vec<Piece>,
@@ -289,18 +277,6 @@ impl Exchange {
             all.goes_on |= frame.goes_on;
         }
         Ok((arrived, bundles, all))
-    }
-
-    /// Adds up all workers' statuses, in a round of its own.
-    pub async fn agree(&self, own: BulkShuffleStatus) -> Result<BulkShuffleStatus> {
-        let frames = self.frames().into_iter().map(|frame| Frame { bulk_shuffle: own.clone(), ..frame }).collect();
-        let mut all = own;
-        for Frame { bulk_shuffle: theirs, .. } in self.peers.exchange(frames).await? {
-            all.is_under_way = std::array::from_fn(|lane| all.is_under_way[lane] || theirs.is_under_way[lane]);
-            all.large.extend(theirs.large);
-            all.due.extend(theirs.due);
-        }
-        Ok(all)
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

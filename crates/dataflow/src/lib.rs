@@ -33,7 +33,7 @@ mod shard;
 mod write;
 
 pub use broadcast::Broadcasts;
-pub use exchange::{Frame, Peers, ShuffleLane};
+pub use exchange::{Frame, Peers};
 pub use graph::{
     Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, inherit_key, list_index_candidates,
     list_seeds, pending_of, replan,

@@ -39,6 +39,7 @@ fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
         flush_bytes: 5_000,
         small_merge_rows: 500,
         slice_bytes: 30_000,
+        wide_fan_in: 8,
         changelog_segment_commits: 3,
     };
     let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
@@ -500,6 +501,58 @@ async fn an_ingested_run_is_read_at_once_is_not_written_again_and_is_in_no_earli
     let later = checkpoint(&mut state).await;
     assert_eq!(committed(&store, &later).await.unwrap(), Model::from(rows));
     assert_eq!(later.next_sequence, earlier.next_sequence + 1, "only the manifest is new");
+}
+
+/// A layer of one row, that `sender` has stored for another worker.
+async fn shipped(sender: &State, row: (i64, i64)) -> Trace {
+    let (layout, blocks) = (Arc::new(layout()), vec![Block::pack(&sorted(&[(row, 1)]))]);
+    let bulk = seamline_store::Bulk { layout, blocks, shards: Vec::from_iter(std::iter::once(0..u16::MAX)) };
+    sender.run_writer().for_others().write(vec![bulk]).await.unwrap().remove(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delivered_object_is_held_by_its_sender_or_its_receiver_in_every_commit() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let [mut sender, mut receiver] = [0, 1].map(|worker| worker_in(&store, Generation(1), worker));
+    let layer = shipped(&sender, (1, 2)).await;
+    let object = layer.objects().next().unwrap();
+
+    // The receiver reports before the delivery, and the sender after it.
+    assert!(!checkpoint(&mut receiver).await.held.contains(&object));
+    let late = sender.checkpoint(Default::default(), Vec::new());
+    sender.hold_delivered(&layer);
+    receiver.receive(ID, Epoch(2), vec![(layer, true)], 2);
+    assert!(late.await.unwrap().held.contains(&object));
+
+    assert!(checkpoint(&mut sender).await.held.contains(&object));
+    let upload = checkpoint(&mut receiver).await;
+    assert!(upload.held.contains(&object) && !checkpoint(&mut sender).await.held.contains(&object));
+    assert_eq!(committed(&store, &upload).await.unwrap(), Model::from([((1, 2), 1)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_layers_of_a_scan_are_merged_many_at_once_and_only_a_few_may_be_read() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let [theirs, ours] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
+    let (sender, mut receiver) = (worker_in(&theirs, Generation(1), 0), worker_in(&ours, Generation(1), 1));
+    receiver.set_unfinished([ID.relation].into());
+    let objects = |state: &State| BTreeSet::from_iter(state.trace(ID).objects()).len();
+    for (epoch, keys, is_absorbed, objects_left) in [(1, 0..7, true, 7), (2, 7..30, false, 1)] {
+        let mut layers = Vec::new();
+        for key in keys {
+            layers.push((shipped(&sender, (key, key)).await, true));
+        }
+        receiver.receive(ID, Epoch(epoch), layers, 30);
+        receiver.seal(false);
+        assert_eq!(receiver.has_absorbed(ID.relation, Epoch(0)), is_absorbed);
+        assert!(!receiver.has_absorbed(ID.relation, Epoch(epoch)), "they are yet to be fetched");
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert!(receiver.has_absorbed(ID.relation, Epoch(epoch)));
+        assert_eq!(objects(&receiver), objects_left);
+    }
+    let all = Model::from_iter((0..30).map(|key| ((key, key), 1)));
+    assert_eq!(scan(&ours, &receiver.trace(ID), 100).await.unwrap(), all);
+    assert_eq!(checkpoint(&mut receiver).await.next_sequence, 2, "one merge, and the manifest");
 }
 
 #[tokio::test(start_paused = true)]

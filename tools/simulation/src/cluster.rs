@@ -58,6 +58,7 @@ impl Shape {
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,
             slice_bytes: 300,
+            wide_fan_in: 4,
             ..Sizes::default()
         };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));

@@ -12,7 +12,7 @@
 //! Seeds from [`GOVERNED`] on also have a scanner, and work that is now and then so costly that views are refused.
 //! Those from [`EXTENDED`] on may have eight workers or more, dialling cuts, misconfigured newcomers and a commit log
 //! that is restored from a backup; every other one of them is governed. Half of those from [`AIMED`] on also have
-//! faults that are timed to a step of a commit, a bulk shuffle or a trailing view, and another quarter have mostly
+//! faults that are timed to a step of a commit, a shipment or a trailing view, and another quarter have mostly
 //! joins of three relations. Those from [`PARTIAL`] on also have nodes that still answer but can't do all their work,
 //! and end with one that never can again. Those from [`EVOLVING`] on have no such nodes and no large clusters, and only
 //! one in five is extended. Instead they have long keys, and clients that truncate, alter, rename, load, refresh and

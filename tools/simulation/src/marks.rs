@@ -52,8 +52,8 @@ marks! {
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 
-    RecoveredMidCommit RecoveredMidBulkShuffle RecoveredAfterIngest RecoveredAtOverrun RecoveredMidChunkedCatchUp RecoveredAtRejoin
-    MovedMidCommit MovedMidBulkShuffle MovedAfterIngest MovedAtOverrun MovedMidChunkedCatchUp MovedAtRejoin
+    RecoveredMidCommit RecoveredMidShipment RecoveredAfterIngest RecoveredAtOverrun RecoveredMidChunkedCatchUp RecoveredAtRejoin
+    MovedMidCommit MovedMidShipment MovedAfterIngest MovedAtOverrun MovedMidChunkedCatchUp MovedAtRejoin
     AimedFault MirrorTrimmed
 
     ScannerScanned WorkStalled ViewFailed
@@ -63,14 +63,14 @@ marks! {
     SwappedUnderUnfinishedReader SwappedUnderTrailingReader SwappedUnderSeededReader
 }
 
-/// A step of the protocols for commits, bulk shuffles and trailing views, as seen at the end of an epoch.
+/// A step of the protocols for commits, shipments and trailing views, as seen at the end of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     /// The epoch is to be committed.
     Committing,
-    /// A bulk shuffle is under way.
+    /// A backfill's shipment is yet to be delivered.
     Shipping,
-    /// The epoch has ingested one.
+    /// The epoch has delivered one that was stored.
     Ingested,
     /// A view has begun to trail in it.
     Overrun,
@@ -88,7 +88,7 @@ impl Phase {
     pub fn interrupted(self, have_partitions_moved: bool) {
         let (recovered, moved) = match self {
             Self::Committing => (Mark::RecoveredMidCommit, Mark::MovedMidCommit),
-            Self::Shipping => (Mark::RecoveredMidBulkShuffle, Mark::MovedMidBulkShuffle),
+            Self::Shipping => (Mark::RecoveredMidShipment, Mark::MovedMidShipment),
             Self::Ingested => (Mark::RecoveredAfterIngest, Mark::MovedAfterIngest),
             Self::Overrun => (Mark::RecoveredAtOverrun, Mark::MovedAtOverrun),
             Self::InChunkedCatchUp => (Mark::RecoveredMidChunkedCatchUp, Mark::MovedMidChunkedCatchUp),

@@ -13,7 +13,7 @@ use seamline_core::BuildProgress;
 const RECENT: Duration = Duration::from_secs(5);
 /// The most by which the recent speed and the stage's average may differ, as a factor.
 const AGREEMENT: f64 = 1.5;
-/// The shortest estimate, and the shortest time that a speed is measured for, in seconds. Progress is reported a bulk shuffle
+/// The shortest estimate, and the shortest time that a speed is measured for, in seconds. Progress is reported a shipment
 /// at a time, about once a second.
 const SHORTEST_SECONDS: f64 = 3.0;
 /// About how many data epochs pass between the end of a stage's scan and the start of the next: one to catch up, and two to
@@ -45,7 +45,7 @@ impl Eta {
         let fraction = |(done, all): (u64, u64)| if all == 0 { 1.0 } else { done as f64 / all as f64 };
         let done = parts.iter().map(|part| fraction(part.stage_rows)).fold(1.0, f64::min);
         let stage_and_limit = Some((parts[0].stage, rate_limit));
-        // A recovery takes progress back. And the first progress comes only after a bulk shuffle's delay.
+        // A recovery takes progress back. And the first progress comes only after a shipment's delay.
         if self.stage_and_limit != stage_and_limit || done < self.done || self.done == 0.0 {
             *self = Self { stage_and_limit, done, ..Self::default() };
             return;

@@ -231,7 +231,7 @@ impl Builds {
             let obstacle = match () {
                 () if awaits_upstream => Some(Obstacle::Upstream),
                 () if was_shed || !is_ready && !is_paused && self.load.is_full() => Some(Obstacle::NoRoom),
-                () if parts.iter().any(|part| part.awaits_bulk_shuffle) => Some(Obstacle::Uploads),
+                () if parts.iter().any(|part| part.awaits_uploads) => Some(Obstacle::Uploads),
                 () if is_behind && conditions.is_disturbed => Some(Obstacle::Faults),
                 () => is_behind.then_some(Obstacle::Behind),
             };

@@ -37,7 +37,7 @@ pub(crate) enum Obstacle {
     Upstream,
     /// It has failed a trial or has been shed, or the cluster is full.
     NoRoom,
-    /// Its output waits for a bulk shuffle that takes long.
+    /// Its output takes long to be stored.
     Uploads,
     /// It is behind while the cluster recovers, or commits are late.
     Faults,
@@ -61,7 +61,7 @@ impl Obstacle {
                              workers, drop views, or try again at a lower load"
                 .into(),
             Self::Uploads => "its rows have not reached the store as fast as they were made. Check the workers' links to \
-                              the store and to each other, or keep fewer rows"
+                              the store, or keep fewer rows"
                 .into(),
             Self::Faults => "recoveries or late commits have kept it from catching up. See seamline.nodes for their cause, \
                              and try again once that is mended"

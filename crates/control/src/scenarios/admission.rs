@@ -167,7 +167,7 @@ fn a_view_whose_output_is_slow_to_be_stored_has_ten_minutes_and_is_told_why() {
     let mut story = backfilling(true);
     story.symptoms(|barrier, report| {
         fall_behind(report);
-        report.builds.iter_mut().for_each(|it| (it.awaits_bulk_shuffle, it.waiting_rows) = (true, barrier.epoch.0));
+        report.builds.iter_mut().for_each(|it| (it.awaits_uploads, it.waiting_rows) = (true, barrier.epoch.0));
     });
     story.wait(590_000).expect_views("v stage0 10/16 uploads").wait(20_000);
     assert!(story.catalog.get(V).unwrap().failure().unwrap().contains("have not reached the store"));

@@ -16,7 +16,7 @@ pub enum Holder {
     Allocator,
     /// Runs that have yet to be flushed, or pile up behind a merge.
     Unflushed,
-    /// The pages of very wide rows that merges and bulk shuffles are writing.
+    /// The pages of very wide rows that merges and backfills are writing.
     Writers,
     /// The batches of Kafka's consumers.
     Kafka,

@@ -28,9 +28,9 @@
 //! A step emits an update of 25, as the view has the old row. It emits an insert of 120, which no scan will ever reach.
 //! It leaves out any change to 60, as the scan will find that row as the change has left it.
 //!
-//! A step's output counts as emitted once the [bulk shuffle](crate::runtime::bulk_shuffle) that carries it is ingested. Only then
+//! A step's output counts as emitted once the [shipment](crate::runtime::shipment) that carries it is delivered. Only then
 //! do the positions move, so both are committed in one manifest, with the backlog. The next steps don't wait for that,
-//! and go on from where the last left off. Whatever is not ingested is not stored: losing it costs only its work.
+//! and go on from where the last left off. Whatever is not delivered is in no commit: losing it costs only its work.
 //!
 //! If one partition's changes are too much for a step, a [`chunked_catch_up`] takes it from V to a later epoch a range at a time.
 //!
@@ -94,13 +94,11 @@ pub(crate) type Ticket = u64;
 pub(crate) struct Backfill {
     /// What has been emitted. The invariant is about this.
     progress: ScanPositions,
-    /// What that becomes once the bulk shuffle that is under way is ingested, if it has any steps of this flow.
-    shipped: Option<ScanPositions>,
     /// Where the finished steps have come to, shipped or not.
     ahead: ScanPositions,
     /// Each step that is running, with its S and its partitions. A partition is in one at most.
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
-    /// The output of the steps that have finished since the last bulk shuffle began, if any have.
+    /// The output of the steps that have finished since the last shipment, if any have.
     output: Option<Vec<Piece>>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
@@ -128,12 +126,11 @@ impl Backfill {
 
     /// Goes on from positions that are committed, or that cover everything.
     pub fn resume(input: &Trace, progress: ScanPositions) -> Self {
-        let (running, output, shipped, scanners, pairs, rows_that_fit) = Default::default();
+        let (running, output, scanners, pairs, rows_that_fit) = Default::default();
         let input_rows = if progress.summary().has_uncovered { input.net_rows() } else { 0 };
         let ahead = progress.clone();
         Self {
             progress,
-            shipped,
             ahead,
             running,
             output,
@@ -202,38 +199,30 @@ impl Backfill {
         self.output.get_or_insert_default().extend(stepped.pieces);
     }
 
-    /// Hands the finished steps' output to a bulk shuffle.
-    pub fn ship(&mut self) -> Vec<Piece> {
-        self.shipped = self.output.is_some().then(|| self.ahead.clone());
-        self.output.take().unwrap_or_default()
+    /// Gives up the finished steps' output, if any have finished, with the positions that it belongs to.
+    pub fn take_output(&mut self) -> Option<(ScanPositions, Vec<Piece>)> {
+        self.output.take().map(|pieces| (self.ahead.clone(), pieces))
     }
 
-    /// Counts that output as emitted, in the epoch in which all workers add it to their arrangements.
-    pub fn ingest(&mut self) {
-        if let Some(shipped) = self.shipped.take() {
-            self.progress = shipped;
-        }
+    /// Counts the output up to those `positions` as emitted, in the epoch in which its owners add it to their arrangements.
+    pub fn emit(&mut self, positions: ScanPositions) {
+        self.progress = positions;
     }
 
     /// Forgets all steps whose output has not been emitted. The backlogs still have what they caught up on.
     pub fn abandon_steps(&mut self) {
         self.running.clear();
-        (self.output, self.shipped) = (None, None);
+        self.output = None;
         self.ahead.clone_from(&self.progress);
-    }
-
-    /// Whether the bulk shuffle that is under way has any of its steps.
-    pub fn is_shipping(&self) -> bool {
-        self.shipped.is_some()
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
         self.running.contains_key(&ticket)
     }
 
-    /// The bytes that wait for a bulk shuffle, if any steps do.
-    pub fn output_bytes(&self) -> Option<u64> {
-        Some(self.output.as_ref()?.iter().map(Piece::bytes).sum())
+    /// The output that waits to be shipped, if any steps do.
+    pub fn output(&self) -> Option<&[Piece]> {
+        self.output.as_deref()
     }
 
     /// Whether the finished steps, emitted or not, have covered everything and seen all changes through `epoch`.
@@ -290,6 +279,11 @@ impl Backfill {
     /// Whether everything is covered.
     pub fn is_scanned(&self) -> bool {
         !self.progress.summary().has_uncovered
+    }
+
+    /// The same, once the finished steps count.
+    pub fn has_scanned_ahead(&self) -> bool {
+        !self.ahead.summary().has_uncovered
     }
 
     pub fn rows_scanned(&self) -> u64 {

@@ -160,14 +160,19 @@ impl Tuning {
         8 * self.batch_bytes
     }
 
-    /// The most output, of all views together, that takes the small lane of bulk shuffles, and is left in memory for the next commit
-    /// to store. So a small view, or a catch-up, waits for no upload.
-    pub(crate) fn small_shuffle_bytes(&self) -> u64 {
-        self.sizes.flush_bytes / 16
+    /// The most of backfills' output that one of so many `workers` sends another in an epoch's frames, in bytes. Its receiver leaves it in
+    /// memory, for the next commit to store.
+    pub(crate) fn frame_bytes(&self, workers: usize) -> u64 {
+        (self.sizes.flush_bytes / 16 / workers as u64).max(4 * self.min_layer_bytes())
+    }
+
+    /// The least of a backfill's output that is stored for one receiver, in bytes. Less costs more as a run than as part of a frame.
+    pub(crate) fn min_layer_bytes(&self) -> u64 {
+        (self.sizes.flush_bytes / 2048).min(16 << 10)
     }
 
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
-    /// Flushes grow with the `threads`, so that a bulk shuffle holds about as long a stretch of their work on any worker.
+    /// Flushes grow with the `threads`, so that a backfill's shipment holds about as long a stretch of their work on any worker.
     pub fn within(memory_bytes: u64, threads: usize) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);
         let mut tuning = Self { output_bytes, dml_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };

@@ -7,7 +7,8 @@
 pub mod scans;
 pub mod witness;
 
-pub(crate) mod bulk_shuffle;
+pub(crate) mod shipment;
+
 mod bundles;
 mod checkpoint;
 mod companions;
@@ -29,7 +30,6 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
@@ -39,26 +39,25 @@ use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::memory::{self, Holder};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, BuildProgress, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun,
-    Ownership, Pace, Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
+    Barrier, Catalog, Changes, Commit, EPOCH_DEADLINE, Epoch, EpochReport, Generation, Overrun, Ownership, Pace,
+    Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{BulkShuffleStatus, Exchange, ShuffleLane};
+use crate::exchange::{Delivery, Exchange};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
-use crate::runtime::bulk_shuffle::Shipper;
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::fusion::Fusions;
 use crate::runtime::hot_state::HotState;
-use crate::runtime::output_queues::OutputQueues;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
+use crate::runtime::shipment::poll_background;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Reservations, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
@@ -113,7 +112,8 @@ pub struct Dataflow {
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
     scheduler: Scheduler,
-    shipper: Shipper,
+    /// Whether the last epoch has delivered any stored output of this worker's.
+    has_delivered_layers: bool,
     /// See [`EpochReport::joining_time`].
     joining_time: Duration,
     /// Whether a barrier has been asked for since the last one.
@@ -121,13 +121,11 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs use `peers`, and each [`ShuffleLane`] has
-    /// its own `shuffle_peers`.
+    /// Resumes from the assignment's commit. It reads manifests, and no rows.
     pub async fn open(
         host: Host,
         assignment: Assignment,
         peers: Arc<dyn Peers>,
-        shuffle_peers: [Arc<dyn Peers>; ShuffleLane::ALL.len()],
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
@@ -135,8 +133,7 @@ impl Dataflow {
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
-        let exchange_with = |peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
-        let (exchange, for_bulk_shuffles) = (exchange_with(peers), shuffle_peers.map(exchange_with));
+        let exchange = Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
@@ -157,7 +154,7 @@ impl Dataflow {
             views: BTreeMap::new(),
             failed: None,
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
-            shipper: Shipper::new(&host, for_bulk_shuffles),
+            has_delivered_layers: false,
             joining_time: Duration::ZERO,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
@@ -196,7 +193,10 @@ impl Dataflow {
             self.pacing.follow(&self.catalog);
         }
 
-        let Written { changes, outcomes, demands, puts_took, .. } = self.apply_writes(barrier, writes).await?;
+        let outgoing = self.deliver(barrier)?;
+        let Written { changes, outcomes, demands, puts_took, deliveries, .. } =
+            self.apply_writes(barrier, writes, outgoing).await?;
+        let delivered = self.accept(deliveries);
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.map(|(_, changed)| changed.rows()).sum();
 
@@ -208,7 +208,7 @@ impl Dataflow {
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
-        self.advance_bulk_shuffles(barrier).await?;
+        delivered.append(&mut self.state, barrier.epoch, self.exchange.workers).await?;
         if barrier.commit {
             self.keep_histories(barrier);
             self.host.broadcasts.cache.tick();
@@ -228,10 +228,12 @@ impl Dataflow {
         };
 
         self.hurried = false;
+        self.take_finished()?;
         self.note_backlogs();
         self.note_awaited_shadows();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
+        self.ship(None);
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
@@ -261,6 +263,7 @@ impl Dataflow {
     pub async fn idle(&mut self) -> Result<()> {
         loop {
             self.scheduler.launch(&mut self.views, &self.state);
+            self.ship(None);
             if !self.hurried && self.wants_barrier() {
                 self.hurried = true;
                 return Ok(());
@@ -268,20 +271,14 @@ impl Dataflow {
             tokio::select! {
                 biased;
                 error = self.state.failure() => return Err(error),
-                finished = poll_fn(|context| self.scheduler.poll(&mut self.views, context)) => finished?,
-                arrived = poll_fn(|context| self.shipper.poll(context)) => arrived?,
+                finished = poll_fn(|context| poll_background(&mut self.scheduler, &mut self.views, context)) => finished?,
             }
         }
     }
 
-    /// Whether a barrier now would bring the end of a stage nearer, or begin a full bulk shuffle.
+    /// Whether a barrier now would bring the end of a stage nearer.
     fn wants_barrier(&self) -> bool {
-        let queues = OutputQueues::of(&self.views, self.host.tuning);
-        self.views.iter().any(|(&id, view)| {
-            let fills_shuffle = queues.large.contains(&id) && queues.has_enough_with(view);
-            (fills_shuffle || self.scheduler.ends_stage(view, &self.state))
-                && self.shipper.awaited_by(id, view, &queues).is_none()
-        })
+        self.views.iter().any(|(&id, view)| self.scheduler.ends_stage(id, view, &self.state))
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -326,11 +323,16 @@ impl Dataflow {
 
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
-        Witness::of(self.views.values(), &self.state, &self.exchange, !self.shipper.is_idle())
+        Witness::of(self.views.values(), &self.state, &self.exchange, self.has_delivered_layers)
     }
 
     /// The changes that all workers' writes make to this one's partitions, and the outcomes of its own `writes`.
-    async fn apply_writes(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Written> {
+    async fn apply_writes(
+        &mut self,
+        barrier: &Barrier,
+        mut writes: Vec<Write>,
+        outgoing: Vec<Vec<Delivery>>,
+    ) -> Result<Written> {
         let write_count = writes.len();
         writes.extend(self.tick(barrier));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
@@ -345,7 +347,7 @@ impl Dataflow {
             behind: self.views.iter().filter(|(_, view)| view.build.is_some()).map(|(&id, _)| id).collect(),
             barrier,
         };
-        let mut written = writer.apply(writes, &mut self.searches, &mut self.rest).await?;
+        let mut written = writer.apply(writes, outgoing, &mut self.searches, &mut self.rest).await?;
         written.outcomes.truncate(write_count);
         for &table in &written.restarted {
             self.remove(table);
@@ -378,7 +380,7 @@ impl Dataflow {
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         budget.reserve(self.pacing.usual_flows_time);
         let outputs =
-            self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
+            self.views.iter().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
                 let output = view.take_last_step(host, state, &exchange.ownership, budget);
                 output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
             });
@@ -435,33 +437,9 @@ impl Dataflow {
         Ok((stopped, view_times))
     }
 
-    /// Agrees with the other workers on whether to ingest a bulk shuffle in this epoch, and whether to begin one.
-    async fn advance_bulk_shuffles(&mut self, barrier: &Barrier) -> Result<()> {
-        if self.shipper.is_idle() && self.views.values().all(|view| view.build.is_none()) {
-            return Ok(());
-        }
-        let context = || Context::from_waker(Waker::noop());
-        for change_feed in [self.scheduler.poll(&mut self.views, &mut context()), self.shipper.poll(&mut context())] {
-            if let Poll::Ready(outcome) = change_feed {
-                outcome?;
-            }
-        }
-        let queues = OutputQueues::of(&self.views, self.host.tuning);
-        let due = queues.due(&self.views, &self.scheduler.lags, barrier.commit, self.scheduler.are_steps_running());
-        let own = BulkShuffleStatus { is_under_way: self.shipper.is_under_way(), large: queues.large, due };
-        let all = self.exchange.agree(own).await?;
-        self.shipper.advance(all, barrier.epoch, &self.scheduler.lags, &mut self.views, &mut self.state);
-        Ok(())
-    }
-
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
-        let queues = OutputQueues::of(&self.views, self.host.tuning);
-        let builds = Vec::from_iter(self.views.iter_mut().filter_map(|(&id, view)| {
-            let progress = view.report(id, &self.state, lags)?;
-            let awaits_bulk_shuffle = self.shipper.awaited_by(id, view, &queues).is_some_and(|it| it <= lags.stale());
-            Some(BuildProgress { awaits_bulk_shuffle, ..progress })
-        }));
+        let builds = Vec::from_iter(self.views.iter_mut().filter_map(|(&id, view)| view.report(id, &self.state, lags)));
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,

@@ -1,27 +1,26 @@
-//! The output of finished steps that waits for a [bulk shuffle](super::bulk_shuffle): which lane each view's is to take, when it is
-//! due, and the backpressure that it puts on steps.
+//! The output of finished steps that is still in memory: when it is due to be [shipped](super::shipment), whether it is to be
+//! stored, and the backpressure that it puts on steps. Only this worker's own uploads drain it, so no receiver holds up a step.
 //!
 //! There are two queues, each with its own bound: one of new views, and one of views whose readers wait. While a queue is full, its
 //! views start no ordinary steps. But a view that has next to nothing in the queue goes on with small steps, one at a time, and their
-//! output leaves by the small lane. So a view is slowed down only by bytes of its own.
+//! output leaves in the frames. So a view is slowed down only by bytes of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Epoch, RelationId};
+use seamline_core::{Barrier, Epoch, RelationId};
 
 use crate::Tuning;
 use crate::backfill::Lags;
-use crate::exchange::ShuffleLane;
+use crate::exchange::Piece;
+use crate::runtime::shipment::Shipment;
 use crate::runtime::view::View;
 
 type Views = BTreeMap<RelationId, View>;
 
-/// A bulk shuffle is due once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
-const FLUSHES_PER_BULK_SHUFFLE: u64 = 4;
-/// A queue is full with this many bulk shuffles' worth, which gives the bulk shuffle before it time to arrive.
-const MAX_WAITING_BULK_SHUFFLES: u64 = 2;
-/// Output of less than a bulk shuffle's worth over this is shipped at every commit. More may wait for up to two seconds.
-const PROMPT_PART: u64 = 128;
+/// A shipment is due once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
+const FLUSHES_PER_SHIPMENT: u64 = 4;
+/// A queue is full with this many shipments' worth, which gives the first of them time to be stored.
+const MAX_QUEUED_SHIPMENTS: u64 = 3;
 /// The share of the memory, as a divisor, at which a queue stops even small steps. A join may make much of their few rows.
 const MAX_QUEUE_PART: u64 = 3;
 
@@ -37,64 +36,92 @@ pub(super) enum Credit {
 /// What waits on this worker at one moment.
 pub(super) struct OutputQueues {
     tuning: Tuning,
-    /// For each view that has any finished steps waiting, their bytes.
+    /// For each view that has finished steps which are not yet shipped, their bytes.
+    unshipped: BTreeMap<RelationId, u64>,
+    /// For each view that has any output in memory, shipped or not, its bytes.
     view_bytes: BTreeMap<RelationId, u64>,
-    /// The bytes in each queue, by [`View::large_lane`].
-    queue_bytes: [u64; ShuffleLane::ALL.len()],
-    /// The views whose output is too much for the small lane, which takes the least first.
-    pub large: BTreeSet<RelationId>,
-    /// The bytes of all other views.
-    small_bytes: u64,
+    /// The sums of those, by [`View::is_new`].
+    queue_bytes: [u64; 2],
+    /// The views whose unshipped output is too much for one epoch's frames, which take the least first.
+    large: BTreeSet<RelationId>,
 }
 
 impl OutputQueues {
-    pub fn of(views: &Views, tuning: Tuning) -> Self {
-        let view_bytes = BTreeMap::from_iter(views.iter().filter_map(|(&id, view)| Some((id, view.output_bytes()?))));
-        let (mut queue_bytes, mut large, mut small_bytes) = ([0; ShuffleLane::ALL.len()], BTreeSet::new(), 0);
-        for (bytes, id) in BTreeSet::from_iter(view_bytes.iter().map(|(&id, &bytes)| (bytes, id))) {
-            queue_bytes[views[&id].large_lane() as usize] += bytes;
-            if small_bytes + bytes <= tuning.small_shuffle_bytes() {
-                small_bytes += bytes;
-            } else {
-                large.insert(id);
+    pub fn of(views: &Views, tuning: Tuning, workers: usize) -> Self {
+        let (unshipped, view_bytes, queue_bytes, large) = Default::default();
+        let (mut queues, mut by_widest) = (Self { tuning, unshipped, view_bytes, queue_bytes, large }, BTreeSet::new());
+        for (&id, view) in views {
+            let Some(build) = &view.build else { continue };
+            let mut outputs = build.backfills.values().filter_map(|backfill| backfill.output()).peekable();
+            if outputs.peek().is_some() {
+                let by_owner = Piece::bytes_by_owner(outputs.flatten());
+                queues.unshipped.insert(id, by_owner.values().sum());
+                by_widest.insert((by_owner.into_values().max().unwrap_or(0), id));
             }
+            let bytes = build.shipments.iter().map(Shipment::bytes).chain(queues.unshipped.get(&id).copied()).sum();
+            queues.view_bytes.extend((bytes > 0).then_some((id, bytes)));
+            queues.queue_bytes[usize::from(view.is_new())] += bytes;
         }
-        Self { tuning, view_bytes, queue_bytes, large, small_bytes }
+        let mut frame_bytes = 0;
+        for (bytes, id) in by_widest {
+            frame_bytes += bytes;
+            queues.large.extend((frame_bytes > tuning.frame_bytes(workers)).then_some(id));
+        }
+        queues
+    }
+
+    /// Whether a view's next shipment is to be stored.
+    pub fn is_large(&self, id: RelationId) -> bool {
+        self.large.contains(&id)
     }
 
     pub fn credit(&self, id: RelationId, view: &View) -> Credit {
         let own_bytes = self.view_bytes.get(&id).copied().unwrap_or(0);
-        let fair_share = self.bulk_shuffle_bytes() / (self.view_bytes.len() as u64 + 1);
-        let share = fair_share.min(self.tuning.small_shuffle_bytes() / 2);
-        let is_light = own_bytes < share && view.shipped_by().is_none_or(|lane| lane == ShuffleLane::Small);
-        match self.queue_bytes[view.large_lane() as usize] {
-            queued if queued < MAX_WAITING_BULK_SHUFFLES * self.bulk_shuffle_bytes() => Credit::Ordinary,
-            queued if queued < self.tuning.output_bytes / MAX_QUEUE_PART && is_light => Credit::Small(share as usize),
+        let fair_share = self.shipment_bytes() / (self.view_bytes.len() as u64 + 1);
+        let share = fair_share.min(self.tuning.frame_bytes(1) / 2);
+        match self.queue_bytes[usize::from(view.is_new())] {
+            queued if queued < MAX_QUEUED_SHIPMENTS * self.shipment_bytes() => Credit::Ordinary,
+            queued if queued < self.tuning.output_bytes / MAX_QUEUE_PART && own_bytes < share => {
+                Credit::Small(share as usize)
+            }
             _ => Credit::None,
         }
     }
 
-    /// The views whose output is to be shipped now: their queue has enough, or no more will follow soon, or the epoch commits and
-    /// the output is little or has waited long. The last bounds what a crash undoes.
-    pub fn due(&self, views: &Views, lags: &Lags, is_commit: bool, are_steps_running: bool) -> BTreeSet<RelationId> {
-        let is_due = |id: &RelationId| {
-            let view = &views[id];
-            let is_little = !self.large.contains(id) && self.small_bytes < self.bulk_shuffle_bytes() / PROMPT_PART;
-            let has_waited = view.build.iter().any(|build| build.shipped_through <= lags.ripe());
-            let ends_scan = view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()));
-            self.has_enough_with(view) || !are_steps_running || ends_scan || is_commit && (is_little || has_waited)
+    /// The views whose output is to be shipped now: at the start of the epoch of this `barrier`, or with none between two epochs,
+    /// when only storing can begin. `is_running` tells whether a view has a step under way, or with none whether any has.
+    pub fn due(
+        &self,
+        views: &Views,
+        lags: &Lags,
+        barrier: Option<&Barrier>,
+        is_running: impl Fn(Option<RelationId>) -> bool,
+    ) -> BTreeSet<RelationId> {
+        let is_due = |&id: &RelationId| {
+            let (view, is_large) = (&views[&id], self.is_large(id));
+            let build = view.build.as_ref().expect("a view with output");
+            let has_scanned_all = view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()));
+            let ends_scan = has_scanned_all && !build.has_shipped_its_scan();
+            let is_all_for_now = !is_running(None) || has_scanned_all && (barrier.is_some() || !is_running(Some(id)));
+            // This bounds what a crash undoes, and how far the positions lag.
+            let has_waited = barrier.is_some_and(|it| it.commit && (!is_large || build.shipped_through <= lags.ripe()));
+            (is_large || barrier.is_some()) && (ends_scan || !view.is_storing() && (is_all_for_now || has_waited))
         };
-        self.view_bytes.keys().copied().filter(is_due).collect()
+        let (mut due, rest): (BTreeSet<_>, BTreeSet<_>) = self.unshipped.keys().copied().partition(is_due);
+        // While a shipment's worth is left, the most goes, as that makes the largest runs.
+        let mut by_size = BTreeSet::from_iter(rest.into_iter().map(|id| (self.unshipped[&id], id)));
+        let mut left_bytes: u64 = by_size.iter().map(|(bytes, _)| bytes).sum();
+        while left_bytes >= self.shipment_bytes()
+            && let Some((bytes, id)) = by_size.pop_last()
+        {
+            left_bytes -= bytes;
+            due.insert(id);
+        }
+        due
     }
 
-    /// Whether this view's queue is worth a bulk shuffle.
-    pub fn has_enough_with(&self, view: &View) -> bool {
-        self.queue_bytes[view.large_lane() as usize] >= self.bulk_shuffle_bytes()
-    }
-
-    /// The output that is worth a bulk shuffle, in bytes. Each bulk shuffle is a run, which later stages must merge
-    /// with all others.
-    fn bulk_shuffle_bytes(&self) -> u64 {
-        (FLUSHES_PER_BULK_SHUFFLE * self.tuning.sizes.flush_bytes).min(self.tuning.output_bytes / 32).max(1)
+    /// The output that is worth a shipment, in bytes. Each gives its receivers a layer, which later stages must merge with all others.
+    fn shipment_bytes(&self) -> u64 {
+        (FLUSHES_PER_SHIPMENT * self.tuning.sizes.flush_bytes).min(self.tuning.output_bytes / 32).max(1)
     }
 }

@@ -125,7 +125,7 @@ impl Scheduler {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
         self.resting.retain(|(_, until)| self.lags.now() < *until);
-        let shipped = views.values_mut().filter(|view| view.output_bytes().is_none());
+        let shipped = views.values_mut().filter(|view| view.backfills().all(|(_, it)| it.output().is_none()));
         shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
     }
@@ -146,7 +146,7 @@ impl Scheduler {
         if !self.allowance.starts_steps {
             return;
         }
-        let queues = OutputQueues::of(views, self.host.tuning);
+        let queues = OutputQueues::of(views, self.host.tuning, self.others.len() + 1);
         loop {
             let scanner = self.idle_scanner();
             let choose_if = |id: RelationId, has_room: bool| {
@@ -296,14 +296,18 @@ impl Scheduler {
         outcome
     }
 
-    pub fn are_steps_running(&self) -> bool {
-        !self.running.is_empty()
+    /// Whether a step of this view is under way; or with none, of any.
+    pub fn is_running(&self, view: Option<RelationId>) -> bool {
+        self.running.iter().any(|running| view.is_none_or(|view| running.view == view))
     }
 
     /// Whether a barrier now would bring the end of a view's stage nearer.
-    pub fn ends_stage(&self, view: &View, state: &State) -> bool {
+    pub fn ends_stage(&self, id: RelationId, view: &View, state: &State) -> bool {
+        let Some(build) = view.build.as_ref().filter(|build| !build.was_done && !view.is_storing()) else {
+            return false;
+        };
         let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
-        view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
+        view.has_stepped_through(state, due) && (!build.is_scanned() || state.has_absorbed(id, self.lags.ripe()))
     }
 
     /// Twice as many as threads, as none is started during an epoch.
@@ -355,8 +359,8 @@ impl Scheduler {
     fn catch_up(&self, view: &View, state: &State, max_bytes: usize) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none() && !build.is_held)?;
         let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
-        let awaits_bulk_shuffle = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
-        let due = match (is_scanning, awaits_bulk_shuffle) {
+        let is_shipping = build.is_scanned() && !build.shipments.is_empty();
+        let due = match (is_scanning, is_shipping) {
             (true, _) => self.lags.ripe(),
             (false, true) => self.lags.stale().max(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default()),
             (false, false) => self.lags.sealed(),

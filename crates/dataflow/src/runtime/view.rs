@@ -10,7 +10,7 @@
 //! the epoch before. It then catches up and joins exactly as a new view does. Joining is only ever an attempt, and leaves
 //! the build as it was if the view is stopped in that epoch too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +22,12 @@ use seamline_store::{ArrangementId, State};
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
 use crate::broadcast::Rent;
-use crate::exchange::{Piece, ShuffleLane};
+use crate::exchange::Piece;
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget};
 use crate::host::run_on;
 use crate::operator::Pipeline;
+use crate::runtime::shipment::Shipment;
 use crate::{Host, shard};
 
 pub(crate) struct View {
@@ -55,11 +56,11 @@ pub(crate) struct Build {
     stopped_in: Epoch,
     /// Whether the last report said that the stage is done.
     pub was_done: bool,
-    /// While a bulk shuffle is to be ingested for it: the lane, and whether its steps had caught up as that began.
-    shipped: Option<(ShuffleLane, bool)>,
-    /// The last epoch at whose end none of its output waited for a bulk shuffle.
+    /// Those that are yet to be delivered, oldest first.
+    pub shipments: VecDeque<Shipment>,
+    /// The last epoch after which none of its output waited to be shipped.
     pub shipped_through: Epoch,
-    /// Whether its steps had caught up as the last bulk shuffle began that was ingested for it.
+    /// Whether its steps had caught up as of the last shipment that was delivered.
     was_caught_up: bool,
     /// The pass that is under way, once its last stage has been scanned.
     pub pass: Option<Pass>,
@@ -85,21 +86,40 @@ pub(crate) struct Pass {
     pub time: Duration,
 }
 
+/// How far a view's steps had come when their output was shipped.
+pub(crate) struct Reached {
+    /// Those of the flows that had finished any steps, by their indices.
+    positions: Vec<(usize, ScanPositions)>,
+    /// Whether the output may be that of a scan.
+    pub has_scanned: bool,
+    /// The stage, if it had nothing left to scan.
+    scanned_stage: Option<u32>,
+    was_caught_up: bool,
+}
+
 impl Build {
     pub fn new(limiter: RateLimiter, placement: Placement) -> Self {
         Self { limiter, placement, ..Self::default() }
     }
 
-    /// Counts the bulk shuffle that was under way as emitted.
-    pub fn ingest(&mut self) {
-        self.was_caught_up = self.shipped.take().is_some_and(|(_, was_caught_up)| was_caught_up);
-        self.backfills.values_mut().for_each(Backfill::ingest);
+    /// Counts the output of a shipment as emitted.
+    pub fn emit(&mut self, reached: Reached) {
+        self.was_caught_up = reached.was_caught_up;
+        for (flow, positions) in reached.positions {
+            self.backfills.get_mut(&flow).expect("an attached flow").emit(positions);
+        }
     }
 
-    /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a bulk shuffle.
+    /// Goes back to what has been emitted.
     pub fn abandon_steps(&mut self) {
-        (self.shipped, self.was_caught_up, self.pass) = (None, false, None);
+        (self.was_caught_up, self.pass) = (false, None);
+        self.shipments.clear();
         self.backfills.values_mut().for_each(Backfill::abandon_steps);
+    }
+
+    /// Whether all that its present stage scans has been shipped.
+    pub fn has_shipped_its_scan(&self) -> bool {
+        self.is_scanned() || self.shipments.iter().any(|it| it.reached.scanned_stage == Some(self.stage))
     }
 
     pub fn is_scanned(&self) -> bool {
@@ -196,49 +216,48 @@ impl View {
         self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
     }
 
-    /// The bytes that wait for a bulk shuffle, if any of its steps do.
-    pub fn output_bytes(&self) -> Option<u64> {
-        self.backfills().filter_map(|(_, it)| it.output_bytes()).reduce(|sum, bytes| sum + bytes)
+    /// Whether any of its shipments is still being stored.
+    pub fn is_storing(&self) -> bool {
+        self.build.iter().flat_map(|build| &build.shipments).any(Shipment::is_storing)
     }
 
-    /// The lane that its output takes if that is large.
-    pub fn large_lane(&self) -> ShuffleLane {
-        if self.is_new() { ShuffleLane::Backfills } else { ShuffleLane::CatchUps }
-    }
-
-    /// The lane of the bulk shuffle that is to be ingested for it, if any is.
-    pub fn shipped_by(&self) -> Option<ShuffleLane> {
-        self.build.as_ref()?.shipped.map(|(lane, _)| lane)
-    }
-
-    /// Hands its finished steps' output to a bulk shuffle.
+    /// Gives up its finished steps' output, for a shipment.
     ///
     /// The steps have *caught up* if they lack only the latest epochs, or if they have just finished a [`Pass`] that took no
     /// more than `spare_time`. A busy worker has too little idle time for the first, however cheap the view is.
-    pub fn ship(&mut self, lane: ShuffleLane, state: &State, lags: &Lags, spare_time: Duration) -> Vec<Piece> {
-        let Some(build) = &self.build else { return Vec::new() };
+    pub fn take_output(&mut self, state: &State, lags: &Lags, spare_time: Duration) -> (Reached, Vec<Piece>) {
+        let build = self.build.as_ref().expect("a view with output");
+        let scanned_stage = self.backfills().all(|(_, it)| it.has_scanned_ahead()).then_some(build.stage);
+        let has_scanned = !build.has_shipped_its_scan();
         let has_reached = |epoch| self.is_at_last_stage() && self.has_stepped_through(state, epoch);
         let ends_pass = has_reached(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default());
         let is_current = has_reached(lags.settled());
         let build = self.build.as_mut().expect("just seen");
-        let ended = ends_pass.then(|| build.pass.replace(Pass { through: lags.sealed(), time: Duration::ZERO }));
-        build.shipped = Some((lane, is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time)));
-        build.backfills.values_mut().flat_map(Backfill::ship).collect()
+        let next_pass = Pass { through: lags.sealed().next(), time: Duration::ZERO };
+        let ended = ends_pass.then(|| build.pass.replace(next_pass));
+        let was_caught_up = is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time);
+        let (mut positions, mut pieces) = (Vec::new(), Vec::new());
+        for (&flow, backfill) in &mut build.backfills {
+            if let Some((reached, output)) = backfill.take_output() {
+                positions.push((flow, reached));
+                pieces.extend(output);
+            }
+        }
+        build.shipped_through = lags.sealed();
+        (Reached { positions, has_scanned, scanned_stage, was_caught_up }, pieces)
     }
 
     /// Takes the last step of a view that is joining, in the foreground. Returns its output by the round that is to carry it.
     ///
     /// Each of its flows is then at the epoch before this one, and its output is among the changes that the next flows get.
     pub async fn take_last_step(
-        &mut self,
+        &self,
         host: &Host,
         state: &State,
         ownership: &Arc<Ownership>,
         budget: &Arc<EpochBudget>,
     ) -> Budgeted<Vec<(u32, Vec<Piece>)>> {
-        let Some(build) = &mut self.build else { return Ok(Ok(Vec::new())) };
-        // With no output pending, there is nothing to undo if the view is stopped.
-        build.abandon_steps();
+        let Some(build) = &self.build else { return Ok(Ok(Vec::new())) };
         if build.backfills.values().any(Backfill::is_in_chunked_catch_up) {
             return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
         }
@@ -267,16 +286,26 @@ impl View {
     /// The report of the epoch that has just run.
     pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
         let is_scanned = self.build.as_ref()?.is_scanned();
-        // Behind long epochs, what is emitted always lags by the time that a bulk shuffle takes.
+        // Behind long epochs, what is emitted always lags by the time that a shipment takes.
         let must_be_close = self.is_built() && !self.build.as_ref()?.was_caught_up;
         let due = if must_be_close { lags.settled() } else { lags.stale() };
         let is_behind = !self.has_seen(state, due.max(self.build.as_ref()?.stopped_in));
-        self.build.as_mut()?.was_done = is_scanned && !is_behind;
+        self.build.as_mut()?.was_done = is_scanned && !is_behind && state.has_absorbed(view, lags.ripe());
         let build = self.build.as_ref()?;
         let (stages, overrun, hopeless) = (self.stages(), build.overrun, build.hopeless.clone());
         let (stage, stage_done) = (build.stage, build.was_done);
-        let progress =
-            BuildProgress { view, stage, stages, stage_done, is_behind, overrun, hopeless, ..Default::default() };
+        let awaits_uploads = build.shipments.iter().any(|it| it.is_storing() && it.made_after <= lags.stale());
+        let progress = BuildProgress {
+            view,
+            stage,
+            stages,
+            stage_done,
+            is_behind,
+            awaits_uploads,
+            overrun,
+            hopeless,
+            ..Default::default()
+        };
         if overrun.is_some() {
             return Some(BuildProgress { waiting_rows: build.backlog.0, input_rows: build.backlog.1, ..progress });
         }

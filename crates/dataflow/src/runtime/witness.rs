@@ -27,8 +27,10 @@ pub struct Witness {
     pub workers: usize,
     /// How many partitions are in a chunked catch-up, and how many of those are in the middle of a row.
     pub chunked_catch_ups: (usize, usize),
-    /// Whether a bulk shuffle has begun and is not yet ingested.
+    /// Whether it has a shipment that is yet to be delivered.
     pub is_shipping: bool,
+    /// Whether it has delivered any stored output in this epoch.
+    pub has_delivered: bool,
     /// What their arrangements hold.
     pub held: BTreeMap<ArrangementId, Trace>,
     flows: Vec<(Arc<Flow>, Vec<Standing>)>,
@@ -68,10 +70,12 @@ impl Witness {
         views: impl Iterator<Item = &'a View>,
         state: &State,
         exchange: &Exchange,
-        is_shipping: bool,
+        has_delivered: bool,
     ) -> Self {
         let (mut held, mut flows, mut chunked_catch_ups) = (BTreeMap::new(), Vec::new(), (0, 0));
+        let mut is_shipping = false;
         for view in views.filter(|view| view.build.is_some()) {
+            is_shipping |= view.build.iter().any(|build| !build.shipments.is_empty());
             for flow in &view.graph.flows {
                 let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
                 held.extend(targets.map(|id| (id, state.trace(id))));
@@ -99,6 +103,7 @@ impl Witness {
             workers: exchange.workers,
             chunked_catch_ups,
             is_shipping,
+            has_delivered,
             held,
             flows,
             ownership: exchange.ownership.clone(),

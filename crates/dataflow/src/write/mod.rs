@@ -45,7 +45,7 @@ pub(crate) use self::spill::ByTable;
 use self::spill::{Changed, Spill};
 pub(crate) use self::staging::Stages;
 use self::staging::Staging;
-use crate::exchange::{Exchange, Share};
+use crate::exchange::{Delivery, Exchange, Share};
 use crate::graph::rows_of;
 use crate::host::quota::Demand;
 use crate::host::run_on;
@@ -85,6 +85,8 @@ pub(crate) struct Written {
     pub puts_took: Duration,
     /// The tables whose `changes` are still to be [diverted](Stages::divert).
     pub staging: Staging,
+    /// What all workers' backfills have delivered to this one.
+    pub deliveries: Vec<Delivery>,
 }
 
 /// One worker's writes, on their way out.
@@ -123,14 +125,23 @@ struct Resolved {
 }
 
 impl<'a> Writer<'a> {
-    pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches, rest: &mut Rest) -> Result<Written> {
+    /// Every epoch has the first round of its writes, so that also carries the `outgoing` deliveries for each worker.
+    pub async fn apply(
+        &self,
+        writes: Vec<Write>,
+        outgoing: Vec<Vec<Delivery>>,
+        searches: &mut Searches,
+        rest: &mut Rest,
+    ) -> Result<Written> {
         let began = Instant::now();
         let only_adding = Vec::from_iter((0..writes.len()).filter(|&place| writes[place].binding().only_adds()));
         let Dispatched { mut frames, mut outbox, deferred, mut outcomes, dml_places, mut transactions } =
             self.dispatch(writes);
         self.propose(&deferred, &mut frames).await?;
         let waiting = self.offer(&mut outbox, &mut frames).await?;
+        frames.iter_mut().zip(outgoing).for_each(|(frame, deliveries)| frame.deliveries = deliveries);
         let mut frames = self.exchange.peers.exchange(frames).await?;
+        let deliveries = Vec::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.deliveries)));
         let (mut truncated, mut proposed, mut dmls) = (Vec::new(), Vec::new(), Vec::new());
         let mut demands = Vec::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.demands)));
         let staging = Staging::from_iter(frames.iter_mut().flat_map(|frame| take(&mut frame.staging)));
@@ -214,7 +225,7 @@ impl<'a> Writer<'a> {
         searches.follow(self.host, self.barrier, &changes);
         // No view works on staged rows, so their time says nothing of what the table can take.
         demands.retain(|demand| self.catalog.get(demand.table).is_some() && !staging.contains_key(&demand.table));
-        Ok(Written { changes, outcomes, restarted, demands, staging, puts_took: dmls_began - began })
+        Ok(Written { changes, outcomes, restarted, demands, staging, deliveries, puts_took: dmls_began - began })
     }
 
     /// Applies the puts that have entered any worker's outbox since the epoch's first ones.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement};
+use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{Aggregate, Operand, Plan};
 use seamline_model::Op;
 use tokio::time::{Instant, sleep, timeout};
@@ -316,8 +317,43 @@ fn no_commit_waits_for_the_upload_of_a_backfills_output() {
             cluster.commit().await;
         }
         assert!(start.elapsed() <= 10 * BARRIER_INTERVAL, "the commits took {:?}", start.elapsed());
-        assert_eq!(cluster.rows_scanned[&view], 0, "its first bulk shuffle is still under way");
+        assert_eq!(cluster.rows_scanned[&view], 0, "its first shipment is still being stored");
         sleep(Duration::from_secs(3_600)).await;
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_receiver_that_stalls_for_thirty_seconds_delays_no_unrelated_scan() {
+    const STALL: Duration = Duration::from_secs(30);
+    for_seeds(12, |seed| async move {
+        let mut cluster = Cluster::start(seed, 4, 16).await;
+        (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows) = (1_000, 100);
+        cluster.restart(4).await;
+        let [skewed, even] = [(); 2].map(|()| cluster.create_table(2, &[0]));
+        write(&mut cluster, skewed, 0..2_000, Some(1));
+        cluster.put(even, (0..2_000).map(|key| (vec![Some(key), Some(-key)], false)).collect());
+        cluster.commit().await;
+
+        // One that can't write can't ship its own scans. One that only can't read is just a slow receiver.
+        let (stalled, can_write, began) = (cluster.owner(0), seed % 2 == 0, Instant::now());
+        cluster.stall(stalled, STALL, if can_write { Duration::ZERO } else { STALL });
+        let swapped = |relation| Plan::Scan { relation, columns: vec![1, 0] };
+        cluster.create_view(swapped(skewed), None, Placement::Owner);
+        cluster.epoch().await;
+        let unrelated = cluster.create_view(swapped(even), None, Placement::Owner);
+        cluster.epoch().await;
+        let is_awaited = |scan: &PartitionScan| {
+            scan.view == format!("r{}", unrelated.0) && !scan.done && (can_write || scan.worker != stalled.to_string())
+        };
+        assert!(cluster.scans.iter().any(is_awaited));
+        while cluster.scans.iter().any(is_awaited) {
+            assert!(began.elapsed() < STALL / 3, "its scan waits for the stalled worker");
+            cluster.epoch().await;
+            sleep(Duration::from_millis(10)).await;
+        }
+        cluster.stall(stalled, Duration::ZERO, Duration::ZERO);
+        sleep(STALL).await;
         cluster.finish_backfills().await;
     });
 }

@@ -9,6 +9,7 @@ use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
@@ -19,7 +20,7 @@ use seamline_core::expr::Selection;
 use seamline_core::plan::Plan;
 use seamline_core::write::{Put, Write};
 use seamline_core::*;
-use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, ShuffleLane, Tuning};
+use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
 use seamline_model::{self as model, Ops, Row};
 use seamline_store::{Bucket, Catalogs, Sizes, Store};
 use serde::Serialize;
@@ -47,6 +48,8 @@ pub struct Cluster {
     pub network: Arc<Network>,
     pub allowance: Allowance,
     objects: Arc<ThrottledStore<InMemory>>,
+    /// Each worker's own way to those.
+    paths: Vec<Arc<ThrottledStore<Arc<dyn ObjectStore>>>>,
     /// It applies from the next restart.
     pub tuning: Tuning,
     partition_count: usize,
@@ -80,6 +83,7 @@ impl Cluster {
             flush_bytes: pick(&[1_000, 1 << 20]) as u64,
             small_merge_rows: 50,
             slice_bytes: 300,
+            wide_fan_in: [2, 5, 32][seed as usize / 3 % 3],
             ..Sizes::default()
         };
         let tuning = Tuning {
@@ -101,6 +105,7 @@ impl Cluster {
             is_behind: false,
             allowance: Allowance::default(),
             objects,
+            paths: Vec::new(),
             tuning,
             partition_count,
             generation: Generation(0),
@@ -128,11 +133,12 @@ impl Cluster {
             self.committed.clone().map(|(commit, catalog, tables)| (commit.epoch, catalog, tables)).unwrap_or_default();
         self.generation.0 += 1;
         self.ownership = Ownership::new((0..self.partition_count).map(|_| self.rng.random_range(0..workers)).collect());
-        self.network = Arc::new(Network { hosts: (0..workers).map(|_| self.host()).collect(), ..Network::default() });
+        let path = |_| Arc::new(ThrottledStore::new(self.objects.clone() as Arc<dyn ObjectStore>, Default::default()));
+        self.paths = (0..workers).map(path).collect();
+        self.network =
+            Arc::new(Network { hosts: (0..workers).map(|worker| self.host(worker)).collect(), ..Network::default() });
 
-        let mut lanes = ShuffleLane::ALL.map(|_| Link::mesh(&self.network, workers).into_iter());
-        for (me, for_epochs) in Link::mesh(&self.network, workers).into_iter().enumerate() {
-            let for_shuffles = lanes.each_mut().map(|links| links.next().unwrap());
+        for (me, peers) in Link::mesh(&self.network, workers).into_iter().enumerate() {
             let assignment = Assignment {
                 generation: self.generation,
                 me,
@@ -141,8 +147,7 @@ impl Cluster {
                 commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
             };
             let host = self.network.hosts[me].clone();
-            self.workers
-                .push(Dataflow::open(host, assignment, for_epochs, for_shuffles, self.network.clone()).await.unwrap());
+            self.workers.push(Dataflow::open(host, assignment, peers, self.network.clone()).await.unwrap());
         }
         self.look_at_scans();
     }
@@ -155,6 +160,15 @@ impl Cluster {
     /// The same for every write that begins from now on.
     pub fn slow_writes(&self, latency: Duration) {
         self.objects.config_mut(|config| config.wait_put_per_call = latency);
+    }
+
+    /// Makes the reads and the writes of one worker take this much longer.
+    pub fn stall(&self, worker: WorkerIndex, reads: Duration, writes: Duration) {
+        self.paths[worker].config_mut(|config| (config.wait_get_per_call, config.wait_put_per_call) = (reads, writes));
+    }
+
+    pub fn owner(&self, partition: Partition) -> WorkerIndex {
+        self.ownership.owner(partition)
     }
 
     pub fn create_table(&mut self, width: usize, key: &[usize]) -> RelationId {
@@ -333,9 +347,9 @@ impl Cluster {
         id
     }
 
-    fn host(&self) -> Host {
+    fn host(&self, worker: WorkerIndex) -> Host {
         Host {
-            store: Store::new(Bucket::new(self.objects.clone()), None).unwrap(),
+            store: Store::new(Bucket::new(self.paths[worker].clone()), None).unwrap(),
             compiler: Arc::new(Ops),
             foreground: (&Handle::current()).into(),
             storing: (&Handle::current()).into(),

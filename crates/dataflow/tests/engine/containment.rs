@@ -421,9 +421,9 @@ fn no_scan_starts_while_the_leader_forbids_it() {
 }
 
 /// Returns the most that was sent to one of 16 workers in a round, as they built eight views of one key.
-async fn burst(seed: u64, output_bytes: u64) -> u64 {
+async fn burst(seed: u64, flush_bytes: u64, output_bytes: u64) -> u64 {
     let mut cluster = Cluster::start(seed, 16, 64).await;
-    (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (2_000, 100, 100);
+    (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (flush_bytes, 100, 100);
     cluster.tuning.output_bytes = output_bytes;
     cluster.restart(16).await;
     let relation = cluster.create_table(2, &[0]);
@@ -443,7 +443,7 @@ async fn burst(seed: u64, output_bytes: u64) -> u64 {
 #[test]
 fn the_owner_of_a_hot_key_is_sent_a_bounded_part_in_each_round() {
     for_seeds(2, |seed| async move {
-        let (bounded, unlimited) = (burst(seed, 64 * 2_000).await, burst(seed, 1 << 30).await);
+        let (bounded, unlimited) = (burst(seed, 2_000, 64 * 2_000).await, burst(seed, 1 << 30, 1 << 30).await);
         assert!(bounded < 15_000 && unlimited > 30_000, "{bounded} bytes, and {unlimited} without a limit");
     });
 }

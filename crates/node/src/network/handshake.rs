@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::Connection;
 
 /// The digits are the version of all messages between nodes.
-const PROTOCOL: [u8; 8] = *b"SNET0018";
+const PROTOCOL: [u8; 8] = *b"SNET0019";
 
 /// Why a handshake fails if the other end opens with anything else.
 pub(super) const OTHER_VERSION: &str = "the other end is not a node of this version";

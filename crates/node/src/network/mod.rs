@@ -20,7 +20,6 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Introduction, Transfer};
 use seamline_core::{Error, Generation, Incarnation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
-use seamline_dataflow::ShuffleLane;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -65,7 +64,7 @@ pub(crate) enum Purpose {
     /// To follow the leader of this timeline, which is the only purpose that is open to a node that it has not admitted.
     Follow(Timeline, Introduction),
     /// To exchange frames with this member.
-    Exchange(Generation, WorkerIndex, Lane),
+    Exchange(Generation, WorkerIndex),
     /// To send a producer's batches to its home, in a stream of this age.
     Produce(Generation, RelationId, String, Duration, Token),
     /// To make calls, one at a time.
@@ -89,25 +88,6 @@ pub enum Token {
     Held(u64),
     /// It asks for the next, which outdates all others.
     Wanted,
-}
-
-/// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a bulk shuffle's.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Lane {
-    Epochs,
-    BulkShuffles(ShuffleLane),
-}
-
-impl Lane {
-    pub(crate) const COUNT: usize = 1 + ShuffleLane::ALL.len();
-
-    /// Its place among all lanes.
-    pub(crate) fn index(self) -> usize {
-        match self {
-            Self::Epochs => 0,
-            Self::BulkShuffles(lane) => 1 + lane as usize,
-        }
-    }
 }
 
 /// The peers with which a link has lately fallen silent.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::catalog::Definition;
 use seamline_core::{Barrier, Catalog, Epoch, RelationId, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Dataflow, Host, Peers, Scans, ShuffleLane};
+use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
 use seamline_store::Pool;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -29,7 +29,7 @@ use super::producers::Producers;
 use super::readings::StoreWaits;
 use super::reporter::Reporter;
 use super::{Calls, Shared};
-use crate::network::{Lane, Link, Purpose, Sender};
+use crate::network::{Link, Purpose, Sender};
 use crate::{Environment, Hooks};
 
 /// For how long after a request to the store has failed a commit may still be late for that.
@@ -44,8 +44,7 @@ pub(super) struct WorkerAssignment {
     pub(super) inbox: Inbox,
     pub(super) prepared: Prepared,
     pub(super) producers: Producers,
-    /// For each [`Lane`].
-    pub(super) arrivals: [Arrivals; Lane::COUNT],
+    pub(super) arrivals: Arrivals,
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
     /// That of the latest epoch to have begun, once a stream has opened here or an epoch has changed it. No commit has a later one.
@@ -68,7 +67,7 @@ impl WorkerAssignment {
         let leader = Reporter(terms.generation, leader);
         let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
         let (barriers, to_run) = mpsc::unbounded_channel();
-        let (arrivals, arriving) = Arrivals::for_all_lanes(me);
+        let (arrivals, arriving) = Arrivals::new(me);
         let assignment = Arc::new(Self {
             inbox: Inbox::new(&terms, &worker.host, worker.inflow.clone(), leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
@@ -162,20 +161,12 @@ impl WorkerAssignment {
         host: &Host,
         world: &Environment,
         calls: Arc<Calls>,
-        arriving: [Arriving; Lane::COUNT],
+        arriving: Arriving,
     ) -> Result<(Dataflow, Arc<Mesh>)> {
-        let [epochs, small, catch_ups, backfills] = arriving;
-        let (epochs, small, catch_ups, backfills) = futures::try_join!(
-            Mesh::connect(self, world, Lane::Epochs, epochs),
-            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::Small), small),
-            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::CatchUps), catch_ups),
-            Mesh::connect(self, world, Lane::BulkShuffles(ShuffleLane::Backfills), backfills)
-        )?;
-        let bulk_shuffles = [small, catch_ups, backfills].map(|mesh| Arc::new(mesh) as Arc<dyn Peers>);
+        let mesh = Arc::new(Mesh::connect(self, world, arriving).await?);
         let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
-        let epochs = Arc::new(epochs);
-        Ok((Dataflow::open(host.clone(), assignment, epochs.clone(), bulk_shuffles, calls).await?, epochs))
+        Ok((Dataflow::open(host.clone(), assignment, mesh.clone(), calls).await?, mesh))
     }
 
     async fn run(

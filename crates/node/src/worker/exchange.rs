@@ -1,4 +1,4 @@
-//! The links on which the members of one generation exchange frames: one for each [`Lane`] and pair of neighbours
+//! The links on which the members of one generation exchange frames: one for each pair of neighbours
 //! in the [`Grid`], whatever the number of views. A relay passes frames on as bytes, and never looks into them.
 //!
 //! Relays save messages, but send each byte twice. So a *large* frame takes a *shortcut*, a link straight to its receiver, and the
@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use super::WorkerAssignment;
 use super::grid::Grid;
 use crate::Environment;
-use crate::network::{Lane, Link, Origin, Purpose, Resumable};
+use crate::network::{Link, Origin, Purpose, Resumable};
 
 /// Up to so many workers send each other their frames directly.
 const ONE_ROW: usize = 16;
@@ -41,9 +41,9 @@ pub(super) struct Arrivals(Vec<mpsc::UnboundedSender<Link>>);
 pub(super) type Arriving = Vec<mpsc::UnboundedReceiver<Link>>;
 
 impl Arrivals {
-    pub(super) fn for_all_lanes(me: WorkerIndex) -> ([Self; Lane::COUNT], [Arriving; Lane::COUNT]) {
-        let mut lanes: [(_, Arriving); _] = std::array::from_fn(|_| (0..me).map(|_| mpsc::unbounded_channel()).unzip());
-        (lanes.each_mut().map(|(senders, _)| Self(std::mem::take(senders))), lanes.map(|(_, arriving)| arriving))
+    pub(super) fn new(me: WorkerIndex) -> (Self, Arriving) {
+        let (senders, arriving) = (0..me).map(|_| mpsc::unbounded_channel()).unzip();
+        (Self(senders), arriving)
     }
 
     pub(super) fn deliver(&self, from: WorkerIndex, link: Link) {
@@ -56,11 +56,10 @@ type Links = BTreeMap<WorkerIndex, Arc<Mutex<Resumable>>>;
 /// What relays carry for a frame: its encoding, or nothing if it has taken a shortcut.
 type Parcel = Option<Bytes>;
 
-/// Opens the links of one lane.
+/// Opens a member's links.
 struct Dialer {
     assignment: Arc<WorkerAssignment>,
     environment: Environment,
-    lane: Lane,
     /// For the members before this one to which it has no link yet.
     arriving: parking_lot::Mutex<BTreeMap<WorkerIndex, mpsc::UnboundedReceiver<Link>>>,
 }
@@ -68,9 +67,9 @@ struct Dialer {
 impl Dialer {
     /// Dials the `members` after this one, and is dialed by those before it. If one of those fails, the leader will know.
     async fn open(&self, members: BTreeSet<WorkerIndex>) -> Result<Links> {
-        let Self { assignment, environment, lane, arriving } = self;
+        let Self { assignment, environment, arriving } = self;
         let (before, after): (Vec<_>, Vec<_>) = members.into_iter().partition(|&other| other < assignment.me);
-        let purpose = Purpose::Exchange(assignment.terms.generation, assignment.me, *lane);
+        let purpose = Purpose::Exchange(assignment.terms.generation, assignment.me);
         let dial = async |&member: &WorkerIndex| {
             let link = assignment.dial(environment, member, purpose.clone()).await?;
             Ok((member, Origin::Dialed(link, assignment.terms.workers[member].1.clone(), purpose.clone())))
@@ -102,12 +101,11 @@ impl Mesh {
     pub(super) async fn connect(
         assignment: &Arc<WorkerAssignment>,
         environment: &Environment,
-        lane: Lane,
         arriving: Arriving,
     ) -> Result<Self> {
         let (me, grid) = (assignment.me, grid_of(assignment, environment));
         let arriving = parking_lot::Mutex::new(arriving.into_iter().enumerate().collect());
-        let dialer = Dialer { assignment: assignment.clone(), environment: environment.clone(), lane, arriving };
+        let dialer = Dialer { assignment: assignment.clone(), environment: environment.clone(), arriving };
         let links = dialer.open(grid.neighbours_of(me)).await?;
         let large_bytes = if environment.hooks.relays_among_few { LARGE_BYTES / 64 } else { LARGE_BYTES };
         Ok(Self { me, grid, dialer, links, shortcuts: Arc::default(), large_bytes, time: Default::default() })

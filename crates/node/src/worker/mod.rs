@@ -268,9 +268,7 @@ impl Shared {
     /// Whatever goes wrong here closes the link, which is how the peer hears of it.
     async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
         match purpose {
-            Purpose::Exchange(generation, from, lane) => {
-                self.assignment_in(generation).await?.arrivals[lane.index()].deliver(from, link)
-            }
+            Purpose::Exchange(generation, from) => self.assignment_in(generation).await?.arrivals.deliver(from, link),
             Purpose::Produce(generation, table, name, age, token) => {
                 self.host_producer(generation, (table, name), age, token, link).await?
             }

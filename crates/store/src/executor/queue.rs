@@ -33,7 +33,7 @@ pub enum Class {
     Merges,
     /// The pages of short reads.
     Reads,
-    /// The steps of views that trail, and all bulk shuffles.
+    /// The steps of views that trail, and the storing of all steps' output.
     CatchUps,
     /// The steps of new views, and merges that can wait.
     Backfills,

@@ -40,6 +40,8 @@ pub(super) struct Checkpoint {
     pub histories: BTreeMap<ArrangementId, History>,
     /// The object with the new ones among their changelog segments.
     pub changelog_segments: Option<(Hold, Bytes)>,
+    /// Objects that it is to report as held, though it may list none of them: see [`received`](super::received).
+    pub delivered: Vec<Hold>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
@@ -98,6 +100,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
 
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
+    drop(checkpoint.delivered);
     let stored = objects.stored.lock().drain(..).filter(|object| held.contains(object)).collect();
     let changelog_segments =
         manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();

@@ -37,6 +37,11 @@ impl RunWriter {
         Self { errand: Errand::Spill, ..self }
     }
 
+    /// The same, for runs that other workers are to [receive](State::receive).
+    pub fn for_others(self) -> Self {
+        Self { errand: Errand::Ship, ..self }
+    }
+
     /// Stores each sum as one layer, with a run for each of its shards.
     ///
     /// Finding a run's pages and appending them to objects is sequential. So the nth shards of all sums are a task of their

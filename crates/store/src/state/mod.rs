@@ -9,6 +9,7 @@ mod compaction;
 mod flush;
 mod fuel;
 mod ingest;
+mod received;
 mod replace;
 mod writer;
 
@@ -31,6 +32,7 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
+use self::received::Received;
 use self::writer::Objects;
 use crate::bucket::seal;
 use crate::trace::run::{Hold, Layer, Merge, Run};
@@ -51,6 +53,8 @@ pub struct Sizes {
     pub small_merge_rows: u64,
     /// A large merge is installed each time that it has read this many bytes of unpacked rows.
     pub slice_bytes: u64,
+    /// The layers of a scan's output that are merged at once on a large cluster.
+    pub wide_fan_in: usize,
     /// The commits in a [`ChangelogSegment`].
     pub changelog_segment_commits: usize,
 }
@@ -65,6 +69,7 @@ impl Default for Sizes {
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,
             slice_bytes: 256 << 20,
+            wide_fan_in: 32,
             changelog_segment_commits: 256,
         }
     }
@@ -89,6 +94,8 @@ pub struct State {
     flushes: mpsc::UnboundedSender<Flush>,
     /// The arrangements that have [`Runs::ingested`].
     ingesting: Vec<Arc<Arrangement>>,
+    /// The objects of the runs that have been [delivered](received) since the last checkpoint.
+    delivered: Vec<Hold>,
     fresh_bytes: u64,
     fresh_epochs: u32,
     tasks: Mutex<FuturesUnordered<BoxFuture<'static, Result<()>>>>,
@@ -98,6 +105,7 @@ pub struct State {
 
 struct Shared {
     objects: Objects,
+    background: Pool,
     arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
@@ -125,6 +133,7 @@ struct Runs {
     damaged: Vec<Layer>,
     /// Stored too, but later than the checkpoint that is under way.
     ingested: Vec<Arc<Run>>,
+    received: Received,
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
@@ -187,6 +196,7 @@ impl State {
         let (prompt, background): (Pool, Pool) = (prompt.into(), background.into());
         let shared = Arc::new(Shared {
             objects: Objects::new(store, generation, worker, sizes, &background),
+            background: background.clone(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unread: Mutex::default(),
@@ -211,6 +221,7 @@ impl State {
             last_changes: BTreeMap::new(),
             flushes,
             ingesting: Vec::new(),
+            delivered: Vec::new(),
             fresh_bytes: 0,
             has_adopted: false,
             fresh_epochs: 0,
@@ -375,11 +386,6 @@ impl State {
         if *self.shared.are_merges_paused.borrow() { 0 } else { self.shared.unmerged_bytes.load(Ordering::Relaxed) }
     }
 
-    /// The same, of one relation.
-    pub fn unflushed_bytes_of(&self, relation: RelationId) -> u64 {
-        self.of(relation).iter().map(|arrangement| bytes(&arrangement.runs.lock().memory)).sum()
-    }
-
     /// While merges are paused, the stored runs stay as they are, and flushes only add to them.
     pub fn pause_merges(&mut self, are_paused: bool) {
         self.shared.are_merges_paused.send_if_modified(|were| std::mem::replace(were, are_paused) != are_paused);
@@ -441,7 +447,17 @@ impl State {
         self.shared.objects.is_committing.send_replace(true);
         let changelog_segments = self.close_changelog_segments();
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
-        self.flush(Some(Checkpoint { arrangements, backlogs, histories, changelog_segments, scans, failing, done }));
+        let delivered = std::mem::take(&mut self.delivered);
+        self.flush(Some(Checkpoint {
+            arrangements,
+            backlogs,
+            histories,
+            changelog_segments,
+            delivered,
+            scans,
+            failing,
+            done,
+        }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }
 
@@ -497,10 +513,6 @@ impl State {
         let runs = arrangements.iter().filter_map(freeze).collect();
         // If the task has gone, `failure` says why.
         let _ = self.flushes.send(Flush { runs, backlogs, checkpoint });
-    }
-
-    fn of(&self, relation: RelationId) -> Vec<Arc<Arrangement>> {
-        self.shared.arrangements.lock().range(ids_of(relation)).map(|(_, arrangement)| arrangement.clone()).collect()
     }
 
     fn arrangement(&self, id: ArrangementId) -> Arc<Arrangement> {

@@ -5,7 +5,7 @@
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker. Nor does a
 //! backfill begin one then, if the two would share a link.
 //!
-//! The flush, each lane of merges and each shard of a bulk shuffle has a writer. Ordinary pages are small, and only as many are
+//! The flush, each lane of merges and each shard of a shipment has a writer. Ordinary pages are small, and only as many are
 //! packed at once as there are threads. A page of very wide rows has no such bound, so those take turns within
 //! [`Holder::Writers`]. Only a flush never waits: it frees memory, and commits wait for it.
 
@@ -52,7 +52,9 @@ pub(super) enum Errand {
     Flush,
     /// Its runs are to be [ingested](super::ingest).
     Ingest,
-    /// The same, by an epoch that waits for them.
+    /// The same, by other workers. This one's caches get none of them.
+    Ship,
+    /// The same, by an epoch of this worker that waits for them.
     Spill,
     /// It runs as fast as its caller's threads allow.
     Merge,
@@ -117,6 +119,11 @@ impl Objects {
 
     pub fn hold(&self, name: ObjectName) -> Hold {
         self.names.lock().hold(name)
+    }
+
+    /// A copy of a stored run, of any worker, that holds its objects for this one.
+    pub fn held_copy(&self, run: &Run) -> Arc<Run> {
+        Arc::new(Run { holds: run.objects.iter().map(|&(name, _)| self.hold(name)).collect(), ..run.clone() })
     }
 
     /// A name is held from the moment that it is given out, so an object being written is never taken for an orphan.
@@ -291,7 +298,9 @@ impl Writer<'_> {
         }
         self.expected_bytes = self.expected_bytes.saturating_sub(size);
         let (stored, parts) = segment.append_to(**object, bytes);
-        parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
+        if self.errand != Errand::Ship {
+            parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
+        }
         self.lengths.insert(**object, bytes.len() as u64);
         run.push(layout, segment, stored, distinct_bytes);
         if run.holds.last() != Some(object) {
@@ -306,7 +315,9 @@ impl Writer<'_> {
         if is_merge {
             self.wait_for_uploads(0).await?;
         }
-        if is_merge || matches!(self.errand, Errand::Ingest | Errand::Spill) && store.bucket().is_remote() {
+        if is_merge
+            || matches!(self.errand, Errand::Ingest | Errand::Ship | Errand::Spill) && store.bucket().is_remote()
+        {
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
         if is_vital {
@@ -316,7 +327,8 @@ impl Writer<'_> {
         let bucket = if is_awaited { store.bucket().clone() } else { store.bucket().in_background() };
         let (name, bytes, stored) = (*name, Bytes::from(bytes), self.objects.stored.clone());
         // Documents follow the rows, and are never read from the disk cache.
-        let rows = self.lengths.get(&name).map(|&len| bytes.slice(..len as usize));
+        let rows =
+            self.lengths.get(&name).filter(|_| self.errand != Errand::Ship).map(|&len| bytes.slice(..len as usize));
         store.disk.heat((self.heats && rows.is_some()).then_some(name));
         self.uploads.spawn(async move {
             let upload = retry(|| async {

@@ -22,8 +22,6 @@ use crate::names::{REPLACED, SCANNER};
 pub(super) struct Steps {
     /// The epochs that only some workers have ended: how many have, and their accounts.
     open: BTreeMap<(Generation, Epoch), (usize, ArrangementTallies)>,
-    /// If a bulk shuffle was under way at the end of the last epoch: that epoch.
-    shipping: Option<(Generation, Epoch)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
     /// When all workers last ended an epoch.
@@ -140,12 +138,10 @@ impl Audit {
         Mark::PartitionChunked.hit_if(witness.chunked_catch_ups.0 > 0);
         Mark::RowChunked.hit_if(witness.chunked_catch_ups.1 > 0);
         if !is_deposed {
-            let present = witness.is_shipping.then_some((generation, epoch));
-            let before = std::mem::replace(&mut self.steps.shipping, present);
             let phases = [
                 (Phase::Committing, barrier.commit),
                 (Phase::Shipping, witness.is_shipping),
-                (Phase::Ingested, !witness.is_shipping && before == Some((generation, previous))),
+                (Phase::Ingested, witness.has_delivered),
                 (Phase::Overrun, was_trailing.is_some_and(|before| !trailing.is_subset(&before))),
                 (Phase::InChunkedCatchUp, witness.chunked_catch_ups.0 > 0),
                 (Phase::Rejoining, !barrier.rejoining.is_empty()),

@@ -125,6 +125,7 @@ fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangeme
     });
     for (arrangement, is_unfinished, used) in &ours {
         let runs = &mut *arrangement.runs.lock();
+        runs.begin_wide_merge(*is_unfinished);
         policy::begin_merges(runs, is_small, *used, census.as_ref(), sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
         waiting.extend(

@@ -84,7 +84,7 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, used: Use, census: O
     }
     let is_free = |layer: &Layer| !runs.damaged.contains(layer) && runs.merges.iter().all(|it| !it.involves(*layer));
     let mut free = BTreeMap::<Layer, Size>::new();
-    for run in runs.stored.iter().filter(|run| is_free(&run.layer())) {
+    for run in runs.stored.iter().filter(|run| is_free(&run.layer()) && !runs.received.contains(&run.layer())) {
         *free.entry(run.layer()).or_default() += run.size;
     }
     let alone = runs.stored.iter().filter(|run| run.layer.is_none() && run.size.rows < sizes.small_merge_rows);
