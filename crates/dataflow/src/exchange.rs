@@ -11,7 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::{BulkWrite, Dml, Seen, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted, Trace};
+use seamline_store::{ArrangementId, Block, Bundle, DeliveredLayer, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::host::quota::Demand;
@@ -98,12 +98,7 @@ impl Piece {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Delivery {
     Rows(Piece),
-    /// Pointers to runs in the bucket. They may have a scan's output, or only that of catching up.
-    Stored {
-        id: ArrangementId,
-        layer: Trace,
-        is_scan: bool,
-    },
+    Stored(ArrangementId, DeliveredLayer),
 }
 
 /// The pieces of one arrangement that have come to their owner.

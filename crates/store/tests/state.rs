@@ -520,8 +520,7 @@ async fn a_delivered_object_is_held_by_its_sender_or_its_receiver_in_every_commi
     // The receiver reports before the delivery, and the sender after it.
     assert!(!checkpoint(&mut receiver).await.held.contains(&object));
     let late = sender.checkpoint(Default::default(), Vec::new());
-    sender.hold_delivered(&layer);
-    receiver.receive(ID, Epoch(2), vec![(layer, true)], 2);
+    receiver.receive(ID, Epoch(2), vec![sender.deliver(layer, true)], 2);
     assert!(late.await.unwrap().held.contains(&object));
 
     assert!(checkpoint(&mut sender).await.held.contains(&object));
@@ -534,13 +533,14 @@ async fn a_delivered_object_is_held_by_its_sender_or_its_receiver_in_every_commi
 async fn the_layers_of_a_scan_are_merged_many_at_once_and_only_a_few_may_be_read() {
     let bucket = Bucket::new(Arc::new(InMemory::new()));
     let [theirs, ours] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
-    let (sender, mut receiver) = (worker_in(&theirs, Generation(1), 0), worker_in(&ours, Generation(1), 1));
+    let (mut sender, mut receiver) = (worker_in(&theirs, Generation(1), 0), worker_in(&ours, Generation(1), 1));
     receiver.set_unfinished([ID.relation].into());
     let objects = |state: &State| BTreeSet::from_iter(state.trace(ID).objects()).len();
     for (epoch, keys, is_absorbed, objects_left) in [(1, 0..7, true, 7), (2, 7..30, false, 1)] {
         let mut layers = Vec::new();
         for key in keys {
-            layers.push((shipped(&sender, (key, key)).await, true));
+            let layer = shipped(&sender, (key, key)).await;
+            layers.push(sender.deliver(layer, true));
         }
         receiver.receive(ID, Epoch(epoch), layers, 30);
         receiver.seal(false);

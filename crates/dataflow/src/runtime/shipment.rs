@@ -22,7 +22,7 @@ use std::task::{Context, Poll, Waker};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use seamline_core::{Barrier, Epoch, RelationId, Result, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bulk, Class, Layout, RunWriter, State, Trace};
+use seamline_store::{ArrangementId, Block, Bulk, Class, DeliveredLayer, Layout, RunWriter, State, Trace};
 
 use super::Dataflow;
 use super::output_queues::OutputQueues;
@@ -63,7 +63,7 @@ struct Share {
 pub(super) struct Delivered {
     /// The tasks that add up the rows which came in the frames.
     merges: Vec<BoxFuture<'static, Result<(ArrangementId, Vec<Block>)>>>,
-    layers: BTreeMap<ArrangementId, Vec<(Trace, bool)>>,
+    layers: BTreeMap<ArrangementId, Vec<DeliveredLayer>>,
 }
 
 impl Shipment {
@@ -175,8 +175,7 @@ impl Dataflow {
             let Shipment { reached, pieces, stored, .. } = build.shipments.pop_front().expect("just seen");
             pieces.into_iter().for_each(|piece| outgoing[piece.owner].push(Delivery::Rows(piece)));
             for (receiver, id, layer) in stored {
-                self.state.hold_delivered(&layer);
-                outgoing[receiver].push(Delivery::Stored { id, layer, is_scan: reached.has_scanned });
+                outgoing[receiver].push(Delivery::Stored(id, self.state.deliver(layer, reached.has_scanned)));
                 self.has_delivered_layers = true;
             }
             build.emit(reached);
@@ -191,7 +190,7 @@ impl Dataflow {
         for delivery in deliveries {
             match delivery {
                 Delivery::Rows(piece) => arrived.entry(piece.id).or_default().add(piece),
-                Delivery::Stored { id, layer, is_scan } => layers.entry(id).or_default().push((layer, is_scan)),
+                Delivery::Stored(id, layer) => layers.entry(id).or_default().push(layer),
             }
         }
         let merge = |(id, rows): (ArrangementId, Arrived)| {

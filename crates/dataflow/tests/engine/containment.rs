@@ -10,7 +10,7 @@ use seamline_core::{Overrun, RelationId};
 use seamline_dataflow::Tuning;
 use seamline_model::{Op, PROCESSOR_TIME};
 
-use crate::cluster::{Cluster, for_seeds};
+use crate::cluster::{BARRIER_INTERVAL, Cluster, for_seeds};
 
 fn scan(table: RelationId) -> Box<Plan> {
     Box::new(Plan::Scan { relation: table, columns: vec![0, 1] })
@@ -136,6 +136,7 @@ fn so_are_live_changes_with_too_much_output() {
 /// Lets only a few steps run between two epochs, so that commits fall in the middle of chunked catch-ups.
 async fn slow_the_steps(cluster: &mut Cluster) {
     cluster.tuning.sizes.flush_bytes = 300;
+    cluster.slow_writes(BARRIER_INTERVAL);
     cluster.restart(3).await;
 }
 

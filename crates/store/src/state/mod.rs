@@ -32,6 +32,7 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
+pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::writer::Objects;
 use crate::bucket::seal;

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, OptionFuture};
 use seamline_core::{Epoch, RelationId, Result};
+use serde::{Deserialize, Serialize};
 
 use super::{Runs, State, ids_of};
 use crate::trace::run::{Layer, Merge, Run};
@@ -27,6 +28,14 @@ const LAYERS_PER_SENDER: usize = 8;
 const MAX_FAN_INS_PER_MERGE: usize = 4;
 /// The next stage, or an epoch, may read this many times that fan-in of unmerged layers.
 const MAX_FAN_INS_TO_READ: usize = 2;
+
+/// Pointers to the runs of one layer, on their way from the worker that has stored them to the one that owns their keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeliveredLayer {
+    runs: Vec<Arc<Run>>,
+    /// Whether it may have a scan's output, and not only that of catching up.
+    is_scan: bool,
+}
 
 /// The received layers of one arrangement that the ordinary policy is to leave alone.
 #[derive(Default)]
@@ -72,22 +81,20 @@ impl Runs {
 }
 
 impl State {
-    /// Keeps the objects of runs that this epoch delivers to their receivers, until those are sure to hold them.
-    pub fn hold_delivered(&mut self, delivered: &Trace) {
-        self.delivered.extend(delivered.runs.iter().flat_map(|run| run.holds.iter().cloned()));
+    /// Gives out a stored `layer` for this epoch's frames, and keeps its objects until its receiver is sure to hold them.
+    pub fn deliver(&mut self, layer: Trace, is_scan: bool) -> DeliveredLayer {
+        self.delivered.extend(layer.runs.iter().flat_map(|run| run.holds.iter().cloned()));
+        DeliveredLayer { runs: layer.runs, is_scan }
     }
 
-    /// Adds layers that any of so many `senders` have stored to an arrangement, as changes of `epoch`. Each comes with whether
-    /// it has a scan's output.
-    pub fn receive(&mut self, id: ArrangementId, epoch: Epoch, layers: Vec<(Trace, bool)>, senders: usize) {
+    /// Adds layers that any of so many `senders` have stored to an arrangement, as changes of `epoch`.
+    pub fn receive(&mut self, id: ArrangementId, epoch: Epoch, layers: Vec<DeliveredLayer>, senders: usize) {
         let (arrangement, objects) = (self.arrangement(id), &self.shared.objects);
-        let mut all = arrangement.trace(Vec::new());
-        let received = |layer: &Trace| Vec::from_iter(layer.runs.iter().map(|run| objects.held_copy(run)));
-        all.runs.extend(layers.iter().flat_map(|(layer, _)| received(layer)));
+        let all = arrangement.trace(layers.iter().flat_map(|it| &it.runs).map(|run| objects.held_copy(run)).collect());
         {
             let Received { unfetched, fetching, scanned, fan_in } = &mut arrangement.runs.lock().received;
             *fan_in = (LAYERS_PER_SENDER * senders).min(objects.sizes.wide_fan_in);
-            let of_scans = layers.iter().filter(|(_, is_scan)| *is_scan).flat_map(|(layer, _)| &layer.runs);
+            let of_scans = layers.iter().filter(|layer| layer.is_scan).flat_map(|layer| &layer.runs);
             scanned.extend(of_scans.map(|run| run.layer()));
             unfetched.extend(all.runs.iter().map(|run| (run.layer(), epoch)));
 
