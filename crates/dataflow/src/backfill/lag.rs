@@ -10,7 +10,7 @@ use seamline_core::Epoch;
 /// A flow that is scanning lets changes wait for this long.
 const RIPE: Duration = Duration::from_secs(2);
 /// If they wait for this long, it isn't keeping up.
-const STALE: Duration = Duration::from_secs(5);
+pub(crate) const STALE: Duration = Duration::from_secs(5);
 /// If they wait for this long, its view scans no further until it has caught up.
 const OVERDUE: Duration = Duration::from_secs(10);
 /// A flow that lacks only this much, or two epochs, can make it up within an epoch.

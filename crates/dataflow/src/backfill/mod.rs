@@ -53,7 +53,7 @@ use seamline_core::{Epoch, Partition};
 use seamline_store::{Key, Trace};
 
 use self::chunked_catch_up::Cursor;
-pub(crate) use self::lag::Lags;
+pub(crate) use self::lag::{Lags, STALE};
 pub(crate) use self::limiter::RateLimiter;
 pub(crate) use self::limits::ENOUGH_TIME;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
@@ -164,6 +164,11 @@ impl Backfill {
     /// Starts a step of some free partitions to `sealed`, between two epochs.
     pub fn claim(&mut self, ticket: Ticket, sealed: Epoch, partitions: BTreeSet<Partition>) {
         self.running.insert(ticket, (sealed, partitions));
+    }
+
+    /// Gives up a step that is running, and frees its partitions.
+    pub fn release(&mut self, ticket: Ticket) {
+        self.running.remove(&ticket);
     }
 
     /// Takes a step's result. It may have stopped short, and then leaves its other partitions as they were.

@@ -25,7 +25,7 @@ use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, Re
 use seamline_store::{Class, Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, ENOUGH_TIME, Lags, Ticket};
+use crate::backfill::{Backfill, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -146,6 +146,7 @@ impl Scheduler {
         if !self.allowance.starts_steps {
             return;
         }
+        self.give_up_starved_turns(views, &unfinished, state);
         let queues = OutputQueues::of(views, self.host.tuning, self.others.len() + 1);
         loop {
             let scanner = self.idle_scanner();
@@ -193,6 +194,21 @@ impl Scheduler {
                 steps.extend(companions.map(choice));
             }
             self.start(views, steps, state, scanner, rank);
+        }
+    }
+
+    /// Gives up the steps that the first of the [urgent](Self::urgent) views began as turns, if those have waited long. Other views'
+    /// urgent steps leave them next to no time, and meanwhile their own view can't step in those partitions, whatever its rank.
+    fn give_up_starved_turns(&mut self, views: &mut Views, unfinished: &[RelationId], state: &State) {
+        let now = self.lags.now();
+        let is_starved = |running: &Running| running.rank.is_none() && now >= running.began + STALE;
+        if !self.running.iter().any(is_starved) {
+            return;
+        }
+        let first = self.urgent(views, unfinished, state).filter(|(rank, _)| *rank < self.max_urgent_steps());
+        let first = BTreeSet::from_iter(first.map(|(_, id)| id));
+        for running in self.running.extract_if(.., |running| is_starved(running) && first.contains(&running.view)) {
+            running.backfill(views).into_iter().for_each(|backfill| backfill.release(running.ticket));
         }
     }
 

@@ -421,14 +421,14 @@ fn no_scan_starts_while_the_leader_forbids_it() {
     });
 }
 
-/// Returns the most that was sent to one of 16 workers in a round, as they built eight views of one key.
-async fn burst(seed: u64, flush_bytes: u64, output_bytes: u64) -> u64 {
+/// Returns the most that was sent to one of 16 workers in a round, as they built eight views of one key over so many `rows`.
+async fn burst(seed: u64, rows: i64, flush_bytes: u64) -> u64 {
     let mut cluster = Cluster::start(seed, 16, 64).await;
     (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (flush_bytes, 100, 100);
-    cluster.tuning.output_bytes = output_bytes;
+    cluster.tuning.sizes.block_bytes = 1 << 20;
     cluster.restart(16).await;
     let relation = cluster.create_table(2, &[0]);
-    cluster.put(relation, (0..4_000).map(|key| (vec![Some(key), Some(7)], false)).collect());
+    cluster.put(relation, (0..rows).map(|key| (vec![Some(key), Some(7)], false)).collect());
     cluster.commit().await;
     cluster.network.most_received.store(0, Ordering::Relaxed);
     for _ in 0..8 {
@@ -442,9 +442,10 @@ async fn burst(seed: u64, flush_bytes: u64, output_bytes: u64) -> u64 {
 }
 
 #[test]
-fn the_owner_of_a_hot_key_is_sent_a_bounded_part_in_each_round() {
+fn the_owner_of_a_hot_key_is_sent_only_pointers_however_many_rows_it_gets() {
     for_seeds(2, |seed| async move {
-        let (bounded, unlimited) = (burst(seed, 2_000, 64 * 2_000).await, burst(seed, 1 << 30, 1 << 30).await);
-        assert!(bounded < 15_000 && unlimited > 30_000, "{bounded} bytes, and {unlimited} without a limit");
+        let (few, many) = (burst(seed, 4_000, 2_000).await, burst(seed, 8_000, 2_000).await);
+        let in_frames = burst(seed, 4_000, 1 << 30).await;
+        assert!(10 * few.max(many) < in_frames, "{few} and {many} bytes, and {in_frames} without a limit");
     });
 }

@@ -343,6 +343,16 @@ async fn a_cheap_view_does_not_wait_for_a_costly_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_more_new_views_than_fit_the_oldest_are_not_held_up_by_scans_that_they_share_with_the_rest() {
+    let mut cluster = Loaded::start(&[5; 4]).await;
+    for _ in 0..12 {
+        cluster.create(TABLE, 12).await;
+    }
+    let views = cluster.watch(60, |_| false).await;
+    assert!(views[..7].iter().all(is_whole), "{}", describe(&views[..7]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_that_a_commit_overtakes_calls_no_view_ready_that_has_failed_its_trial() {
     let cluster = Loaded::start(&[5; 4]).await;
     for _ in 0..12 {
