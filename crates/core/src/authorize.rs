@@ -16,11 +16,7 @@ impl Rights<'_> {
             _ if self.is_admin() => Ok(()),
             Command::Flush => Ok(()),
             // No statement names these. They serve a subscription or a write, whose own needs are checked.
-            Command::Retain(..)
-            | Command::AdvanceSerial { .. }
-            | Command::AddWriterZone(..)
-            | Command::Stage(_)
-            | Command::Load { .. } => Ok(()),
+            Command::Retain(..) | Command::AdvanceSerial { .. } | Command::Stage(_) | Command::Load { .. } => Ok(()),
             Command::Bound(_, command) => self.authorize(command),
             Command::Together(commands) => commands.iter().try_for_each(|command| self.authorize(command)),
             Command::Create { relation, .. } => {
@@ -51,6 +47,7 @@ impl Rights<'_> {
             Command::Rename { name, .. }
             | Command::AlterTable { name, .. }
             | Command::SetRateLimit(name, _)
+            | Command::SetSecurityBarrier(name, _)
             | Command::Comment { on: Named::Relation(name), .. } => self.require_control_of(name),
             Command::SetExpiry(id, _) | Command::Cancel(id) | Command::Refresh(id) => self.require_control(*id),
             Command::Truncate { name, restart_identity } => self.catalog.find(name).map_or(Ok(()), |(id, table)| {

@@ -95,8 +95,6 @@ pub enum Command {
     },
     /// Sets or lifts a table's retention. One that replaces another keeps that one's zones too.
     SetExpiry(RelationId, Option<Expiry>),
-    /// Adds to a table's [writers' zones](Relation::writer_zones). A table that is gone is skipped.
-    AddWriterZone(RelationId, String),
     /// Removes all rows of a table.
     Truncate {
         /// The table's name.
@@ -140,6 +138,8 @@ pub enum Command {
     Refresh(RelationId),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
+    /// Sets or resets the option `security_barrier` of the plain view with this name.
+    SetSecurityBarrier(String, Option<bool>),
     /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
     Retain(RelationId, Retention),
     /// Adds an empty schema.
@@ -253,7 +253,7 @@ impl Command {
                 renumber(&mut index.on);
                 Arc::make_mut(plan).redirect(&[(provisional, index.on)].into());
             }
-            Self::SetExpiry(id, _) | Self::AddWriterZone(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
+            Self::SetExpiry(id, _) | Self::AdvanceSerial { table: id, .. } => renumber(id),
             // The others go by name, or can't share a block.
             _ => {}
         }

@@ -21,6 +21,7 @@ pub mod login;
 pub mod memory;
 pub mod ones;
 pub mod plan;
+mod revocation;
 pub mod rights;
 pub mod seed;
 pub mod semantics;
@@ -33,6 +34,7 @@ pub mod take;
 pub mod terms;
 pub mod unread_fields;
 pub mod user;
+pub mod withheld;
 pub mod write;
 
 mod authorize;

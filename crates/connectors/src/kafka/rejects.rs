@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+use std::time::SystemTime;
 
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
@@ -19,7 +20,6 @@ use seamline_core::cluster::Snapshot;
 use seamline_core::write::{Put, Replay, Write};
 
 use super::decode::Decoded;
-use super::format::{IN_KEY_CHANGE, stored_in_doubt};
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Deleted, Incomplete, Replaced};
 use super::reject::{Reject, RejectsTable};
@@ -48,6 +48,8 @@ pub struct Rejects<'a> {
     index: HashMap<RowKey, Vec<Place>>,
     index_bytes: usize,
     last_rejected_at: i64,
+    /// The earliest time that a new reject gets. One that a slow clock had dated would expire too soon under a retention.
+    confirmed_time: SystemTime,
     /// If the table's partitions are merged.
     stamps: Option<Stamps>,
     since_gap: KeysSinceGap,
@@ -75,6 +77,7 @@ impl<'a> Rejects<'a> {
             index: HashMap::new(),
             index_bytes: 0,
             last_rejected_at: followed_through,
+            confirmed_time: SystemTime::UNIX_EPOCH,
             followed_through,
         }
     }
@@ -91,6 +94,7 @@ impl<'a> Rejects<'a> {
     /// Whether a reject from the list has a message that can be applied now without replacing a later one.
     pub fn may_retry(&self, reject: &Reject) -> bool {
         (reject.key.is_some() || reject.message.is_some())
+            && (self.followed.key().is_empty() || !reject.is_old)
             && (reject.was_filed || reject.rejected_at > self.followed_through)
     }
 
@@ -102,6 +106,9 @@ impl<'a> Rejects<'a> {
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
         let Decoded { mut replay, stamps, rejects, incomplete, expectations, awaits_new_key, repeats_deletion, .. } =
             decoded;
+        if !rejects.is_empty() || !incomplete.is_empty() {
+            self.confirmed_time = job.source_writer.snapshot().await?.confirmed_time();
+        }
         let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty() || awaits_new_key;
         let mut restored = None;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
@@ -195,19 +202,11 @@ impl<'a> Rejects<'a> {
                 self.followed_through = self.last_rejected_at;
                 continue;
             };
-            let doubt = match is_stale {
-                false if is_behind_gap && !dependent.omitted.is_empty() => Some(MISSED.into()),
-                false => replaced.doubt(row + 1, &dependent, is_behind_gap),
-                // The stored row is out of date, but the event has the true one, in which those arrays are null too.
-                // So the loop goes on with these two as with any other rows.
-                true if dependent.omitted.is_empty() && dependent.null_arrays.has_before => continue,
-                true if dependent.has_separate_deletion => Some(replaced.unknown(&dependent)),
-                true => Some(STALE.into()),
-            };
-            let lacks_value = (is_stale || is_behind_gap) && !dependent.omitted.is_empty();
-            let verdict = match doubt {
-                Some(reason) if lacks_value || self.followed.is_blocked_by_rejects() => Err(reason),
-                doubt => replaced.replace(row + 1, &dependent).map(|()| doubt),
+            let verdict = match is_stale {
+                false if is_behind_gap => Err(MISSED.into()),
+                false => replaced.replace(row + 1, &dependent),
+                true if dependent.has_separate_deletion => Err(replaced.unknown(&dependent)),
+                true => Err(STALE.into()),
             };
             let deletes = verdict.is_ok() || dependent.has_separate_deletion;
             is_kept.extend([deletes, verdict.is_ok()]);
@@ -215,12 +214,7 @@ impl<'a> Rejects<'a> {
                 self.followed_through = self.last_rejected_at;
             }
             match verdict {
-                Ok(doubt) => {
-                    [old, new].into_iter().for_each(|key| self.supersede(key, changes));
-                    if let Some(doubt) = doubt {
-                        self.add(Reject::without_message(stamps[row + 1], stored_in_doubt(&doubt)), changes);
-                    }
-                }
+                Ok(()) => [old, new].into_iter().for_each(|key| self.supersede(key, changes)),
                 Err(reason) => {
                     if deletes {
                         self.supersede(old, changes);
@@ -228,8 +222,7 @@ impl<'a> Rejects<'a> {
                     }
                     // A later message for the new key wouldn't remove a row that the old one still has.
                     let row_key = (deletes || old == new).then(|| new.into());
-                    let prefixes = [(is_behind_gap, BEHIND_GAP), (dependent.null_arrays.is_new_key, IN_KEY_CHANGE)];
-                    let reason = String::from_iter(prefixes.iter().filter(|it| it.0).map(|it| it.1)) + &reason;
+                    let reason = if is_behind_gap { format!("{BEHIND_GAP}{reason}") } else { reason };
                     self.add(Reject { row_key, reason, ..dependent.reject }, changes);
                 }
             }
@@ -287,7 +280,8 @@ impl<'a> Rejects<'a> {
 
     fn add(&mut self, mut reject: Reject, changes: &mut Changes) {
         if reject.rejected_at == 0 {
-            reject.rejected_at = chrono::Utc::now().timestamp_micros().max(self.last_rejected_at + 1);
+            let now = chrono::DateTime::<chrono::Utc>::from(SystemTime::now().max(self.confirmed_time));
+            reject.rejected_at = now.timestamp_micros().max(self.last_rejected_at + 1);
         }
         self.remember(&reject);
         // A doubt about a row comes after the reject of that row, if it has one, and then says nothing more.

@@ -208,12 +208,7 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             found => alter_table(catalog, found?, change),
         },
         Command::SetExpiry(id, expiry) => {
-            let old = catalog.get(id).and_then(|table| table.expiry.as_ref());
-            let expiry = expiry.map(|new| new.with_zones(old.iter().flat_map(|old| &old.zones)));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
-        }
-        Command::AddWriterZone(id, zone) => {
-            Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::AddWriterZone(id, zone))), Outcome::default()))
         }
         Command::Truncate { name, restart_identity } => truncate(catalog, &name, restart_identity),
         Command::Stage(table) => {
@@ -232,6 +227,10 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
         Command::SetRateLimit(name, limit) => {
             let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
             Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
+        }
+        Command::SetSecurityBarrier(name, value) => {
+            let id = find(catalog, &name, Noun::PlainView)?;
+            Ok((vec![Definition::SetSecurityBarrier(id, value)], Outcome::default()))
         }
         Command::Retain(id, asked) => {
             let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
@@ -274,7 +273,7 @@ pub(crate) fn swap(
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
         let inherited = access::inherit(catalog, old, new, catalog.get(new).expect("just listed"));
-        [vec![access::succeed(old, new), Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
+        [vec![Definition::Drop(old), Definition::Rename(new, name)], inherited].concat()
     };
     pairs.map(swap).find(|definitions| !definitions.is_empty()).unwrap_or_default()
 }
@@ -416,9 +415,6 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
         Some(old)
     };
     let (mut definitions, _) = remove(catalog, doomed.into_iter().collect(), false, Vec::new())?;
-    if doomed == Some(old) {
-        definitions.insert(0, access::succeed(old, catalog.next_id()));
-    }
     let mut after = catalog.clone();
     definitions.iter().for_each(|definition| after.apply(definition));
     let (created, mut outcome) = create(&after, view, false)?;

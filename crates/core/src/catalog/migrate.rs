@@ -10,13 +10,18 @@ use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, View
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::source::Source;
 use crate::unread_fields::UnreadFields;
-use crate::{RelationId, semantics};
+use crate::{Epoch, RelationId, semantics};
 
 /// A change to each relation that was stored in a format before the given one.
 type Step = (u32, fn(&mut Relation));
 
 /// The steps, oldest first. When a default changes, a step here gives older relations the old value as an explicit option.
-const STEPS: &[Step] = &[(25, declare_debezium_encodings), (25, keep_system_columns)];
+const STEPS: &[Step] = &[
+    (25, declare_debezium_encodings),
+    (25, keep_system_columns),
+    (31, declare_retention_zone),
+    (31, withhold_doubtful_columns),
+];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
 fn declare_debezium_encodings(table: &mut Relation) {
@@ -31,10 +36,49 @@ fn declare_debezium_encodings(table: &mut Relation) {
     }
 }
 
+/// Has reads fail of those columns of a Kafka table that earlier releases may have left NULL, or filled with false values.
+fn withhold_doubtful_columns(table: &mut Relation) {
+    let Some((source, mut unread)) = table.source.as_ref().and_then(|it| Some((it, it.unread_fields.clone()?))) else {
+        return;
+    };
+    // Those releases followed no path, and gave a field to only one column.
+    let aliases = Vec::from_iter(source.pairs("field_aliases"));
+    table.withhold_aliased(&aliases, &aliases, &mut unread);
+    let has_events = source.option("format").is_some_and(|it| it.to_lowercase().starts_with("debezium"));
+    for (index, column) in table.columns.iter().enumerate() {
+        let name = &*column.name;
+        // Nothing recorded whether such a column came before its field did.
+        let is_unrecorded = table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end);
+        let may_lack_months = column.sql_type == "interval" && source.pairs("time_unit").all(|it| it.0 != name);
+        let may_lack_arrays = column.sql_type.ends_with("[]")
+            && !column.not_null
+            && !table.has_option("replica_identity", "full")
+            && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
+        if is_unrecorded || has_events && (may_lack_months || may_lack_arrays) {
+            unread.withhold(name, index);
+        }
+    }
+    table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
+}
+
 /// Has a plain view go on seeing the columns that the system's relations had in the first release.
 fn keep_system_columns(view: &mut Relation) {
     if let Kind::PlainView(sql) = &mut view.kind {
         sql.system_columns = SystemColumns::OfFirstRelease;
+    }
+}
+
+/// Has a retention on local times go by UTC-12, where clocks are earliest, so that no row of any zone expires early.
+///
+/// The zones that the retention has may be only those of sessions, and say nothing of streams or of later sessions. They were surely
+/// named only if UTC is among them, as no session added that.
+fn declare_retention_zone(table: &mut Relation) {
+    /// UTC-12. The IANA's names of fixed offsets have POSIX's sign.
+    const WESTERNMOST: &str = "Etc/GMT+12";
+    let Some(expiry) = &mut table.expiry else { return };
+    if table.columns[expiry.column].has_local_times() && !expiry.zones.iter().any(|zone| zone == "UTC") {
+        let zones = BTreeSet::from_iter(expiry.zones.iter().cloned().chain([WESTERNMOST.into()]));
+        expiry.zones = zones.into_iter().collect();
     }
 }
 
@@ -47,6 +91,12 @@ const HAS_OWNERS: u32 = 26;
 /// The first format whose release gives no relation a name that is too long.
 const BOUNDS_NAMES: u32 = 28;
 
+/// The first format that is sure to know when each subscriber gained its right. An earlier one may have come from one that didn't.
+const DATES_GRANTS: u32 = 31;
+
+/// Stands for the last epoch that an earlier release has committed, which a catalog doesn't know.
+pub(super) const AT_UPGRADE: Epoch = Epoch(u64::MAX);
+
 impl Catalog {
     /// What this catalog, stored in `format`, is to this release; or none if it needs no change. Views whose state this release
     /// can't go on from are queued again.
@@ -58,7 +108,9 @@ impl Catalog {
             Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(self, it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
+        let undated = self.undated_readers(format);
         if steps.is_empty()
+            && undated.is_empty()
             && topics.is_empty()
             && outdated.is_empty()
             && unowned.is_empty()
@@ -68,19 +120,33 @@ impl Catalog {
             return None;
         }
         let mut catalog = self.clone();
+        undated.into_iter().for_each(|(id, name)| catalog.apply(&Definition::NoteReader(id, name, AT_UPGRADE)));
         let shared = Acl::new(Principal::BuiltIn(Role::Writer), Privileges::OF_RELATION);
         unowned.iter().for_each(|view| catalog.set_acl(view, &shared));
         shortened.iter().for_each(|rename| catalog.apply(rename));
+        topics.into_iter().for_each(|(id, _)| catalog.migrate_topic(id));
         for (_, step) in steps {
             self.relations.keys().for_each(|&id| step(catalog.relation_mut(id)));
         }
-        topics.into_iter().for_each(|(id, _)| catalog.migrate_topic(id));
         outdated.iter().for_each(|&id| catalog.apply(&Definition::SetState(id, ViewState::Queued)));
         misplanned.iter().for_each(|&id| catalog.view_mut(id).may_be_misplanned = true);
         // Those that are still needed start again by themselves.
         self.shadows().for_each(|(id, ..)| catalog.apply(&Definition::Drop(id)));
         catalog.unread_indexes().into_iter().for_each(|id| catalog.apply(&Definition::Drop(id)));
         Some(catalog)
+    }
+
+    /// Each relation that has had subscribers, with each user for whom the upgrade counts as the grant of any right to read it.
+    fn undated_readers(&self, format: u32) -> Vec<(RelationId, String)> {
+        let is_admin = |name: &String| self.roles_of(&Principal::Named(name.clone()), true).contains(&Principal::ADMIN);
+        let users = self.users.keys().filter(|name| format < DATES_GRANTS && !is_admin(name));
+        users.flat_map(|name| self.retentions.keys().map(|&id| (id, name.clone()))).collect()
+    }
+
+    /// The definitions that date those grants, for the first leader after an upgrade, whose `last` commit has this catalog.
+    pub fn date_grants(&self, last: Epoch) -> impl Iterator<Item = Definition> {
+        let undated = self.new_readers.iter().filter(|(_, first)| **first == AT_UPGRADE);
+        undated.map(move |((id, name), _)| Definition::NoteReader(*id, name.clone(), last))
     }
 
     /// New names for the relations whose own are too long for SQL to spell, as `SET SCHEMA` could once make them.
@@ -100,14 +166,12 @@ impl Catalog {
         names.find(|name| self.find(name).is_none()).expect("endless names")
     }
 
-    /// For a table that has followed a topic since a format before 28: has its new rejects and doubts count as any table's do.
+    /// For a table that has followed a topic since a format before 28: has its rejects and doubts count as any table's do.
     fn migrate_topic(&mut self, id: RelationId) {
         let table = Relation::clone(&self.relations[&id]);
         let mut source = table.source.clone().expect("it follows a topic");
         source.unread_fields = Some(UnreadFields::unknown(table.columns.len()));
         let is_of_first_release = self.relations[&table.rejects_id(id)].key().is_empty();
-        source.has_old_rejects =
-            (is_of_first_release || table.key().is_empty()) && !table.has_option("on_error", "block");
         if is_of_first_release {
             // Formats 25 to 27 gave it these, which nobody had chosen.
             let assumed = [("key_partitioning", "fixed"), ("on_error", "skip"), ("replace_null_with_default", "false")];

@@ -7,7 +7,7 @@ mod lookup;
 mod sessions;
 mod status;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use std::time::SystemTime;
@@ -30,7 +30,7 @@ pub use crate::command::{Command, Outcome};
 pub use crate::expr::Read;
 use crate::subscription::ChangeFeedEvent;
 use crate::write::{Put, Write};
-use crate::{Catalog, Changes, Epoch, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, Error, Generation, Lineage, PeerAddress, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -65,6 +65,7 @@ pub trait Cluster: Send + Sync {
 
     /// Opens a producer's stream into a table, and fences any older one. Its `age` is how long ago its call may have
     /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
+    /// It is `FENCED` if the producer has ever had a token.
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>>;
 
     /// The same with a token from [`Self::next_offset`]. It is `FENCED` if a later one has been given out, whenever it arrives.
@@ -169,6 +170,11 @@ pub trait Snapshot: Send + Sync {
     /// A time that has passed, even if a clock is wrong.
     fn confirmed_time(&self) -> SystemTime;
 
+    /// The time by which rows expire. It has passed even if all nodes have just started with a clock that is ahead.
+    fn retention_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
+    }
+
     /// The catalog as of then.
     fn catalog(&self) -> &Arc<Catalog>;
 
@@ -192,7 +198,13 @@ pub trait Snapshot: Send + Sync {
     /// Fails with `NOT_READY` for an unfinished or trailing view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
 
-    /// The same of a table's stored rows, even while its source makes it unreadable. This is for its connector.
+    /// The error that [`Self::read`] gives for all columns, for each of the `relations` that has a lasting one. They must include
+    /// all that they read. It reads no rows of healthy relations, and leaves out what the store doesn't tell within a second.
+    async fn unreadable(&self, _relations: BTreeSet<RelationId>) -> BTreeMap<RelationId, Error> {
+        BTreeMap::new()
+    }
+
+    /// Reads a table's stored rows, even while its source makes it unreadable. This is for its connector.
     async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
         self.read(read).await
     }

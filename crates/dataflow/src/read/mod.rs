@@ -6,6 +6,7 @@
 pub mod access;
 pub mod change_feed;
 pub mod lookups;
+pub mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +19,6 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
-use seamline_core::source::SINCE_UPGRADE;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, PeerAddress, RelationId, Result, SqlState};
@@ -220,25 +220,34 @@ impl Reader {
         // A view fails if any that it is built on does. Those come first, as they are the cause.
         for view in catalog.with_all_upstream(relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
-            for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
-                match catalog.get(view).filter(|table| table.source.is_some()) {
-                    Some(table) if table.follows_database() => {
-                        Box::pin(self.check_rejects(member, view, table)).await?
-                    }
-                    Some(table) => Box::pin(self.check_rejected_messages(member, catalog, view, table)).await?,
-                    None => Box::pin(self.check_errors(member, view)).await?,
+            self.check_stored(commit, catalog, view).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if any worker holds an error of this view, or a reject that blocks this table. Their values are withheld.
+    async fn check_stored(&self, commit: &Commit, catalog: &Catalog, id: RelationId) -> Result<()> {
+        for member in commit.members.iter().filter(|member| member.failing.contains(&id)) {
+            let withhold = |error| catalog.failure_of_table(id, error);
+            match catalog.get(id).filter(|table| table.source.is_some()) {
+                Some(table) if table.follows_database() => {
+                    Box::pin(self.check_rejects(member, id, table)).await.map_err(withhold)?
                 }
+                Some(table) => {
+                    Box::pin(self.check_rejected_messages(member, catalog, id, table)).await.map_err(withhold)?
+                }
+                None => Box::pin(self.check_errors(member, catalog, id)).await?,
             }
         }
         Ok(())
     }
 
     /// Fails with one of the errors that this member holds for a view, if it has any.
-    async fn check_errors(&self, member: &Member, view: RelationId) -> Result<()> {
+    async fn check_errors(&self, member: &Member, catalog: &Catalog, view: RelationId) -> Result<()> {
         let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
         let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
         let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
-        Err(SqlState::new(state).error(message))
+        Err(catalog.failure_of_view(view, SqlState::new(state).error(message)))
     }
 
     /// Fails if this member lists any value upstream that a followed table can't hold.
@@ -263,15 +272,10 @@ impl Reader {
         table: &Relation,
     ) -> Result<()> {
         let list = catalog.get(table.rejects_id(id)).expect("it goes with its table");
-        let all_block = table.source.as_ref().is_none_or(|source| !source.has_old_rejects);
         let everything = PageRead::first(member, rows_of(table.rejects_id(id)), Selector::default(), vec![0, 1, 2]);
-        let mut pages = self.pages(member, everything).boxed();
-        while let Some((Changes { columns, .. }, _)) = pages.try_next().await? {
-            let blocks =
-                |&row: &usize| all_block || columns[2].as_string::<i32>().value(row).starts_with(SINCE_UPGRADE);
-            let Some(row) = (0..columns[0].len()).find(blocks) else { continue };
-            let [producer, reason] = [0, 2].map(|column| columns[column].as_string::<i32>().value(row));
-            let offset = columns[1].as_primitive::<Int64Type>().value(row);
+        if let Some((Changes { columns, .. }, _)) = self.pages(member, everything).boxed().try_next().await? {
+            let [producer, reason] = [0, 2].map(|column| columns[column].as_string::<i32>().value(0));
+            let offset = columns[1].as_primitive::<Int64Type>().value(0);
             let mend = if table.key().is_empty() {
                 "correct the table's options or columns, "
             } else {

@@ -68,14 +68,13 @@ impl Dataflow {
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetExpiry(..)
-            | Definition::AddWriterZone(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
             | Definition::SetSettings(..)
             | Definition::SetAcl(..)
             | Definition::SetComment(..)
             | Definition::SetSchema(..)
-            | Definition::Succeed(..)
+            | Definition::SetSecurityBarrier(..)
             | Definition::NoteRefusal(..)
             | Definition::SetSerialCounter(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

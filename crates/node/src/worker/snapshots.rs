@@ -7,7 +7,7 @@
 //! that, and one that doesn't checks the log against its [`Mirror`] in the bucket. Or another log may have taken
 //! its place, which only the worker's [lease](super::lease) rules out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
@@ -308,6 +308,10 @@ impl Snapshot for Pinned {
         self.commit.confirmed_time
     }
 
+    fn retention_time(&self) -> SystemTime {
+        self.commit.retention_time()
+    }
+
     #[allow(clippy::misnamed_getters, reason = "clients get the catalog that is visible to them")]
     fn catalog(&self) -> &Arc<Catalog> {
         &self.visible_catalog
@@ -351,6 +355,11 @@ impl Snapshot for Pinned {
             Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
             None => reading.await,
         }
+    }
+
+    async fn unreadable(&self, relations: BTreeSet<RelationId>) -> BTreeMap<RelationId, Error> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        seamline_dataflow::unreadable(host, caller, &self.commit, &self.visible_catalog, relations).await
     }
 
     async fn look_up(&self, lookup: &Lookup) -> Result<Option<RecordBatch>> {

@@ -6,6 +6,7 @@
 
 mod collation;
 mod columns;
+mod ctype;
 mod expr;
 mod followed;
 mod names;
@@ -83,7 +84,7 @@ pub struct Context<'a> {
 
 impl<'a> Context<'a> {
     /// That of work which the cluster does by itself, for no session.
-    fn of_the_cluster(catalog: &'a Catalog, now: SystemTime) -> Self {
+    pub(crate) fn of_the_cluster(catalog: &'a Catalog, now: SystemTime) -> Self {
         let (epoch, actor) = (Epoch::default(), Actor::ANONYMOUS);
         Self { catalog, epoch, epoch_time: now, now, setting: &|_| None, actor, pid: 0 }
     }
@@ -368,7 +369,7 @@ impl<'a> Binder<'a> {
                     self.create_table(name, columns, constraints, source.iter().any(is_postgres))?
                 };
                 let mut options = source.clone();
-                relation.expiry = take_expiry(&relation, &mut options, &self.zones)?;
+                relation.expiry = take_expiry(&relation, &mut options)?;
                 match (*if_not_exists, options) {
                     (_, options) if !options.is_empty() && options.iter().all(|(name, _)| name != "connector") => {
                         return Err(unsupported("CREATE TABLE ... WITH, other than for a connector or a retention,"));
@@ -417,7 +418,8 @@ impl<'a> Binder<'a> {
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
                     relation.index().into_iter().for_each(|index| self.need(Need::on(index.on, Privileges::SELECT)));
-                    Explain::View(relation, options.figures())
+                    let figures = self.permitted_figures(&relation, options.figures())?;
+                    Explain::View(relation, figures)
                 }
                 _ => unreachable!("nothing else is parsed after EXPLAIN"),
             }),
@@ -426,7 +428,8 @@ impl<'a> Binder<'a> {
                     (self.materialized(name)?.clone(), self.context.catalog.find(&self.own_name(name)?));
                 found.iter().for_each(|(id, _)| self.need(Need::on(*id, Privileges::SELECT)));
                 let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
-                Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
+                let figures = self.permitted_figures(&view, measured.unwrap_or(options.figures()))?;
+                Statement::Explain(Explain::View(view, figures))
             }
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(self.existing(name)?)?),
             Syntax::ShowCreateFunction(name) => Statement::Query(self.show_create(self.existing_function(name)?)?),
@@ -462,6 +465,7 @@ impl<'a> Binder<'a> {
             | Syntax::SetRetention { name, if_exists: true, .. }
             | Syntax::Transfer { name, if_exists: true, .. }
             | Syntax::SetRateLimit { name, if_exists: true, .. }
+            | Syntax::SetSecurityBarrier { name, if_exists: true, .. }
                 if self.find_exactly(&self.own_name(name)?).is_none() =>
             {
                 Statement::Command(Command::Together(Vec::new()))
@@ -484,7 +488,7 @@ impl<'a> Binder<'a> {
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
                     return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
                 }
-                let expiry = take_expiry(target.1, &mut options, &self.zones)?;
+                let expiry = take_expiry(target.1, &mut options)?;
                 if !options.is_empty() {
                     return Err(unsupported("an option of a table other than its retention"));
                 }
@@ -501,6 +505,9 @@ impl<'a> Binder<'a> {
                 let names = names.iter().map(|name| self.own_name(name));
                 let names = names.filter(|name| !(*if_exists && lacks_schema(name))).collect::<Result<_>>()?;
                 Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
+            }
+            Syntax::SetSecurityBarrier { name, if_exists: _, value } => {
+                Statement::Command(Command::SetSecurityBarrier(self.own_name(name)?, *value))
             }
             Syntax::SetRateLimit { name, if_exists: _, limit } => {
                 Statement::Command(Command::SetRateLimit(self.own_name(name)?, *limit))

@@ -5,9 +5,11 @@
 //! [`Scalar::key`]s.
 
 mod as_of;
+mod canonical;
 mod clock;
 mod clock_errors;
 mod decorrelate;
+mod failing_rows;
 mod group_early;
 mod guard;
 mod idioms;
@@ -23,6 +25,7 @@ mod range_join;
 mod reach;
 mod reduce;
 mod redundant;
+mod security_barrier;
 mod small_groups;
 mod ties;
 mod tolerances;
@@ -39,6 +42,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
+pub use self::failing_rows::FailingRow;
 pub use self::guard::Reach;
 pub use self::infer::rejects_nulls;
 pub use self::joins::{Broadcasts, JoinPlanner};
@@ -308,7 +312,8 @@ impl Rel {
     }
 
     /// The same rows, behind a fence: nothing that can fail is moved beneath it.
-    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives.
+    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it `is_stored`, it is removed as tests
+    /// are pushed down.
     pub fn fenced(self, ids: &mut Ids, is_stored: bool) -> Self {
         let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
         Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, is_stored }

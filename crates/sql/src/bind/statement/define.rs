@@ -22,6 +22,7 @@ use seamline_core::{RelationId, Result, SqlState};
 
 use super::expiry::take_expiry;
 use super::index_key;
+use crate::bind::collation::Collation;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, MAX_COLUMNS, Scope, Zones, shown_columns};
@@ -198,7 +199,7 @@ impl<'a> Binder<'a> {
                 ColumnOption::Generated { .. } => {
                     return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
                 }
-                ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
+                ColumnOption::Collation(collation) if Collation::named(collation).is_some() => {}
                 other => return Err(unsupported(other)),
             }
         }
@@ -250,8 +251,7 @@ impl<'a> Binder<'a> {
         self.binding.take();
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        let mut relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
-        relation.writer_zones.extend(self.zones.operations.clone());
+        let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
         Ok((relation, self.finish(table)))
     }
 
@@ -285,7 +285,16 @@ impl<'a> Binder<'a> {
         let (is_materialized, zone) = (self.in_view, self.zones.literals.clone());
         let listed = self.system_reads.drain(..).map(|it| (it.name, it.columns));
         let system_columns = SystemColumns::Listed(Arc::new(listed.collect()));
-        let sql = Sql { text, references, enum_labels, in_default_collation, is_materialized, zone, system_columns };
+        let sql = Sql {
+            text,
+            references,
+            enum_labels,
+            in_default_collation,
+            is_materialized,
+            zone,
+            system_columns,
+            security_barrier: view.security_barrier,
+        };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {
@@ -377,7 +386,7 @@ impl<'a> Binder<'a> {
         let Some(rejects) = table.source.as_ref().and_then(|_| self.context.catalog.get(table.rejects_id(id))) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" has no source", table.name)));
         };
-        let expiry = take_expiry(rejects, &mut options, &self.zones)?;
+        let expiry = take_expiry(rejects, &mut options)?;
         refuse([(!options.is_empty(), "an option of a table of rejects other than its retention")])?;
         let (name, to) = (rejects.name.clone(), self.new_name(name)?);
         let rename =
@@ -413,7 +422,7 @@ impl<'a> Binder<'a> {
             };
             refuse([(
                 sink.connector == "kafka",
-                "ALTER SINK of a sink to Kafka, which can be dropped and created again under its name,",
+                "ALTER SINK of a sink to Kafka, which can be dropped and created again,",
             )])?;
             if option == "password" {
                 password = Some(Secret(value.clone()));

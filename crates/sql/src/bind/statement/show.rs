@@ -57,7 +57,7 @@ impl Binder<'_> {
             (Noun::Function, Some(sql)) => {
                 definition::function_statement(&self.with_shown_defaults(relation), &self.shown_body(relation, sql))
             }
-            _ => definition::statement(&self.with_shown_defaults(relation), self.context.catalog, is_in_utc),
+            _ => definition::statement(&self.with_shown_defaults(relation), self.context.catalog),
         };
         let statement = Scalar::literal(Type::Text, statement);
         let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
@@ -180,7 +180,7 @@ impl Binder<'_> {
     }
 
     /// A binder that numbers its columns from the start, and whose work leaves no trace in the statement.
-    fn probe(&self) -> Binder<'_> {
+    pub(in crate::bind) fn probe(&self) -> Binder<'_> {
         Binder { is_probing: true, ..Binder::new(self.context, "", Vec::new(), false) }
     }
 }
