@@ -1,5 +1,7 @@
 # Backfills' output, apart from the barrier
 
+[Stored shipments](stored-shipments.md) have since replaced this design.
+
 ## The problem
 
 A step's output went in the next epoch's frames, and then through the one flush queue that commits use. So each commit waited for a backfill's bytes, and
