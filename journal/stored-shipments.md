@@ -20,7 +20,7 @@ Only the last was built. [The first design](shipments.md) had rejected it for it
 - **No round of its own.** Deliveries travel in the first round of the epoch's writes, which every epoch has. The round in which workers agreed on shuffles is gone, with three of the four meshes.
 - **One barrier less for each stage.** Storing begins when the last step ends, between epochs, and the next barrier delivers. A shuffle needed one barrier to begin and one to end.
 - **A worker's own share** has objects of its own, which stay in its caches. The other shares bypass the sender's caches, so each row is still written to one bucket and one disk cache. The new cost is one read from the bucket.
-- **A stage starts from unmerged layers.** A page is sorted whole, so 30 layers cost little more than 2. Receivers merge once they have 8 layers for each sender, or 32, and take up to 128 if they are slow. So four workers merge no more often than before.
+- **A stage starts from unmerged layers.** A page of several layers is sorted whole, however many they are. Receivers merge once they have 8 layers for each sender, or 32, and take up to 128 if they are slow. So four workers merge no more often than before.
   A stage waits only for an arrangement that has over 64 left, or whose fetches are 2 s behind.
 - **Small output travels in the frames,** up to a 16th of a flush, divided among the workers. A share of under 16 KiB always does: 900 views that catch up on 120 workers would otherwise bring each receiver 100,000 runs in an epoch.
 - **The sender holds its objects** through the first commit at or after the delivery (`store/state/received` has the argument).
@@ -48,7 +48,7 @@ So small clusters neither gain nor lose, within the noise. In `a_receiver_that_s
 - *A stage may end once all that it has received is fetched.* What an epoch delivers is never fetched by that epoch's report, so a view with a steady stream of stored output would never be done. The last 2 s don't count, and only scans' layers count toward the 64.
 - *Tests that let few steps run between two commits still do.* They had relied on a full queue needing barriers to drain. They now slow the bucket's writes.
 
-Both of the first two were seen on paper, before a run. The new timing also showed [an old fault of the scheduler](bugs/urgent-view-waited-for-its-own-turn.md).
+The first two were never built. The new timing also showed [an old fault of the scheduler](bugs/urgent-view-waited-for-its-own-turn.md).
 
 ## Can the checks fail?
 
