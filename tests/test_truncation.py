@@ -1,11 +1,15 @@
 """Minimums, maximums and top-Ns that keep only each group's best rows, while their winners are deleted."""
 
+import itertools
 import re
+import statistics
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import known_issue, patiently, shows_bug, until
+from harness.releases import release_of_format_30
 
 ROWS = 1_200_000
 VIEWS = {
@@ -93,3 +97,61 @@ def test_a_top_n_whose_stored_rows_all_go_at_once_comes_to_keep_all_rows(loaded)
     check_after(loaded, "DELETE FROM t WHERE n > 600000")
     until(lambda: not is_truncated(loaded, "top"), "the view keeps all its rows")
     check_after(loaded, "DELETE FROM t WHERE n > 599000")
+
+
+def with_one_maximum(launch):
+    cluster = launch(workers=1, threads=1)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, key int, n bigint)")
+    cluster.sql("INSERT INTO t SELECT g, g % 100, g * 2654435761 % 1000003 FROM generate_series(1, 600000::bigint) g")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT key, max(n) FROM t GROUP BY key")
+    assert is_truncated(cluster, "v")
+    return cluster
+
+
+def update_half(cluster):
+    for first in range(1, 300_000, 30_000):
+        update = f"UPDATE t SET n = (n * 7919 + id) % 1000003 WHERE id BETWEEN {first} AND {first + 29_999}"
+        patiently(cluster.sql, update)
+
+
+def state_bytes(cluster):
+    return cluster.value("SELECT state_bytes FROM seamline.storage WHERE name = 'v'")
+
+
+def bytes_of_a_small_commit(cluster):
+    """The median of what the worker writes to files for ten updated rows."""
+    written = []
+    for first in range(400_000, 400_120, 10):
+        patiently(cluster.sql, f"UPDATE t SET n = n + 1 WHERE id BETWEEN {first} AND {first + 9}")
+        time.sleep(0.5)
+        written.append(int(re.search(r"wchar: (\d+)", Path(f"/proc/{cluster.workers[0].pid}/io").read_text())[1]))
+    return statistics.median(later - earlier for earlier, later in itertools.pairwise(written))
+
+
+def check_maximum_after_losing_winners(cluster):
+    patiently(cluster.sql, "DELETE FROM t WHERE n > 999000 OR key = 3 AND n > 500000")
+    assert sorted(cluster.sql("SELECT * FROM v")) == sorted(cluster.sql("SELECT key, max(n) FROM t GROUP BY key"))
+    assert is_truncated(cluster, "v")
+
+
+def test_updates_of_the_rows_that_were_dropped_leave_no_state_and_no_cost_behind(launch):
+    cluster = with_one_maximum(launch)
+    state, commit = state_bytes(cluster), bytes_of_a_small_commit(cluster)
+    update_half(cluster)
+    assert bytes_of_a_small_commit(cluster) < 3 * commit
+    assert state_bytes(cluster) < 6 * state
+    check_maximum_after_losing_winners(cluster)
+
+
+def test_a_view_of_format_30_stops_rewriting_its_state_and_sheds_the_rows_beyond_its_fences(launch):
+    with release_of_format_30():
+        cluster = with_one_maximum(launch)
+    commit = bytes_of_a_small_commit(cluster)
+    update_half(cluster)
+    state = state_bytes(cluster)
+    cluster.kill()
+    cluster.start()
+    assert bytes_of_a_small_commit(cluster) < 3 * commit
+    update_half(cluster)
+    until(lambda: state_bytes(cluster) < state / 5, "the rows beyond the fences are dropped")
+    check_maximum_after_losing_winners(cluster)

@@ -165,6 +165,11 @@ impl Flow {
         self.errors.id.relation
     }
 
+    /// Its input, if that is a [truncated](seamline_store::Truncator) arrangement. No other flow reads that.
+    pub fn truncated_input(&self) -> Option<ArrangementId> {
+        matches!(self.operator, Operator::Truncated(_)).then(|| self.inputs[0])
+    }
+
     /// Whether the flow only copies columns into another order, as an index's does. It evaluates no expression.
     pub fn is_copy(&self) -> bool {
         let is_column = |value: &Scalar| matches!(value.expr(), Expr::Column(_));

@@ -149,9 +149,11 @@ impl Dataflow {
     }
 
     pub(super) fn create_arrangements(&mut self, relation: RelationId) {
-        for (id, layout) in self.graphs.get(&self.catalog, relation).arrangements(relation) {
+        let graph = self.graphs.get(&self.catalog, relation);
+        for (id, layout) in graph.arrangements(relation) {
             self.state.create(id, layout.clone());
         }
+        graph.flows.iter().filter_map(|flow| flow.truncated_input()).for_each(|id| self.state.set_truncated(id));
     }
 
     pub(super) fn remove(&mut self, id: RelationId) {

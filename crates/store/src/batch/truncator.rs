@@ -7,7 +7,8 @@
 //!
 //! That holds whichever rows are dropped, by however many truncators, and whatever changes are added later. Beyond the fence
 //! the rows mean nothing, and their weights may be negative. But from any place before it, the weights up to any place
-//! after it add up to more than zero, which the search for a key's first live row relies on.
+//! after it add up to more than zero, which the search for a key's first live row relies on. Merges drop the rows
+//! that changes add there: see [`State::set_truncated`](crate::State::set_truncated).
 //!
 //! Rows are compared by the abbreviated value of their leading column, their *rank*. Each key has a *cut-off*, and rows beyond
 //! that are dropped as they come. Whenever the rows that are held have tripled, the cut-offs are tightened by selection.

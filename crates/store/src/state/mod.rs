@@ -2,7 +2,8 @@
 //!
 //! Each epoch appends runs in memory. The [`flush`] task turns them into stored runs, and the [`compaction`] tasks
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
-//! its appends alone, and none of this work is on a barrier's path.
+//! its appends alone, and none of this work is on a barrier's path. The one exception is rows that nobody reads: those beyond
+//! the [fences](compaction::fences) of a truncated arrangement.
 
 mod backlog;
 mod compaction;
@@ -130,6 +131,8 @@ struct Runs {
     flushing: usize,
     /// How many more flushes may bring it nothing, before it counts as idle.
     busy_for: u8,
+    /// See [`State::set_truncated`].
+    is_truncated: bool,
     /// What [`Arrangement::listed`] last gave.
     listed: Option<[Arc<Trace>; 2]>,
 }
@@ -221,6 +224,11 @@ impl State {
     /// Adds an empty arrangement.
     pub fn create(&mut self, id: ArrangementId, layout: Arc<Layout>) {
         self.shared.arrangements.lock().insert(id, Arc::new(Arrangement { layout, runs: Mutex::default() }));
+    }
+
+    /// Says that an arrangement is [truncated](crate::Truncator), so that its merges drop the rows beyond its fences.
+    pub fn set_truncated(&mut self, id: ArrangementId) {
+        self.arrangement(id).runs.lock().is_truncated = true;
     }
 
     /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`.

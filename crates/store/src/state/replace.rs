@@ -92,6 +92,7 @@ impl State {
             runs.stored.extend(source.stored.iter().chain(&source.ingested).cloned());
             runs.memory.extend(source.memory.iter().cloned());
             runs.damaged.extend(&source.damaged);
+            runs.is_truncated |= source.is_truncated;
             source.merges.iter().for_each(|merge| compaction::merge::resume(&mut runs, merge));
         }
         let fresh_bytes = super::bytes(&runs.memory);

@@ -25,6 +25,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::Sizes;
+use super::compaction::fences::Fenced;
 use super::fuel::Fuel;
 use crate::bucket::seal;
 use crate::format;
@@ -67,11 +68,13 @@ pub(super) struct Input {
     pub range: Range<Key>,
     /// Whether keys will be looked up in the run often enough to pay for a Bloom filter.
     pub is_probed: bool,
+    /// Whether the rows beyond [fences](super::compaction::fences) are dropped.
+    pub is_truncated: bool,
 }
 
 impl From<Trace> for Input {
     fn from(trace: Trace) -> Self {
-        Self { trace, range: Key::everything(), is_probed: true }
+        Self { trace, range: Key::everything(), is_probed: true, is_truncated: false }
     }
 }
 
@@ -191,7 +194,7 @@ impl Writer<'_> {
         let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
         let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
-        for (index, Input { trace, mut range, is_probed }) in parts.into_iter().enumerate() {
+        for (index, Input { trace, mut range, is_probed, is_truncated }) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
             let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
@@ -202,6 +205,7 @@ impl Writer<'_> {
                 self.close_object_if_full(is_vital).await?;
                 continue;
             }
+            let mut fenced = Fenced::default();
             while !range.is_empty() {
                 // It is taken before the page is read, where the average row shows that it will be needed.
                 let mut turn = Turn::default();
@@ -216,9 +220,16 @@ impl Writer<'_> {
                 if is_large {
                     self.take_turn(&mut turn, bytes).await;
                 }
-                let merge = move || match page.as_large_block() {
-                    Some(block) => Segment::of_block(&layout, block.clone()),
-                    None => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
+                let earlier = is_truncated.then(|| fenced.clone());
+                if is_truncated && !range.is_empty() {
+                    fenced.pass(&layout, &page);
+                }
+                let merge = move || match (&earlier, page.as_large_block()) {
+                    (Some(fenced), _) => {
+                        Segment::pack(&layout, &fenced.drop_rows(&layout, &page.sorted(None)), block_bytes, is_probed)
+                    }
+                    (None, Some(block)) => Segment::of_block(&layout, block.clone()),
+                    (None, None) => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
                 };
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =

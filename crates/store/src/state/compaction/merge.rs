@@ -10,8 +10,8 @@
 //!   output             :               [========]
 //! ```
 //!
-//! Every slice swaps some segments for runs with the same sum. So the arrangement is right after each, and a commit that
-//! lists its runs has the merge's progress too.
+//! Every slice swaps some segments for runs with the same sum, but for the rows beyond [fences](super::fences). So the
+//! arrangement is right after each, and a commit that lists its runs has the merge's progress too.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -35,6 +35,10 @@ pub(super) struct Slice {
     pub merge: Layer,
     /// Whether its output needs a Bloom filter. Pending totals do not, as they are few and only clients read them.
     pub is_probed: bool,
+    /// Whether its arrangement has [fences](super::fences).
+    pub is_truncated: bool,
+    /// Whether its merge only copies one layer to another object.
+    pub is_move: bool,
     /// Each input run that it takes segments from, with how many.
     taken: Vec<(Arc<Run>, usize)>,
     /// All of the inputs' rows below this are in those segments. None if the segments are all that is left.
@@ -61,7 +65,8 @@ impl Slice {
         }
         let end = starts.pop().map(|Reverse((start, _))| start.clone());
         let taken = inputs.into_iter().cloned().zip(counts).filter(|(_, count)| *count > 0).collect();
-        Some(Self { merge: id, is_probed: true, taken, end })
+        let (is_truncated, is_move) = (runs.is_truncated, merge.inputs.len() == 1);
+        Some(Self { merge: id, is_probed: true, is_truncated, is_move, taken, end })
     }
 
     /// The segments that it takes.

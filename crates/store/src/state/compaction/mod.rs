@@ -6,6 +6,7 @@
 //!
 //! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
+pub mod fences;
 pub mod merge;
 
 mod policy;
@@ -68,12 +69,14 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         if is_idle && lane == Lane::Large {
             shared.objects.fuel.clear_arrears();
         }
-        for (claimed, store) in claimed.into_iter().zip([store, &store.cold()]).filter(|(it, _)| !it.is_empty()) {
+        let stores = [store, store, &store.cold()];
+        for (claimed, store) in claimed.into_iter().zip(stores).filter(|(it, _)| !it.is_empty()) {
             let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
             prefetch(store, &traces).await;
             let parts = traces.into_iter().zip(&slices).flat_map(|(trace, slice)| {
-                slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed: slice.is_probed })
+                let Slice { is_probed, is_truncated, .. } = *slice;
+                slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed, is_truncated })
             });
             match shared.objects.write_ranges(store, Vec::from_iter(parts), errand).await {
                 Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
@@ -96,9 +99,13 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     Ok(())
 }
 
-/// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on: first those that
-/// epochs read, and apart from them those of unfinished views, which are to stay cold in the disk cache.
-fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 2] {
+/// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on. They come in three
+/// groups, which share no objects:
+///
+/// 1. Those that epochs read.
+/// 2. Runs that only move out of dead objects. Beside the short-lived output of the first group they would soon be stranded again.
+/// 3. Those of unfinished views, which are to stay cold in the disk cache.
+fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 3] {
     let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
     let is_ours =
         |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
@@ -137,9 +144,9 @@ fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangeme
         slice.is_probed = used != Use::PendingTotals;
         Some((is_unfinished, (arrangement.clone(), slice)))
     });
-    let mut claimed = [Vec::new(), Vec::new()];
-    for (is_unfinished, slice) in slices.take(if is_small { usize::MAX } else { 1 }) {
-        claimed[usize::from(is_unfinished)].push(slice);
+    let mut claimed = [Vec::new(), Vec::new(), Vec::new()];
+    for (is_unfinished, (arrangement, slice)) in slices.take(if is_small { usize::MAX } else { 1 }) {
+        claimed[if is_unfinished { 2 } else { usize::from(slice.is_move) }].push((arrangement, slice));
     }
     claimed
 }

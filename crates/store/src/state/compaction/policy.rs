@@ -5,7 +5,7 @@
 //!    reads, where it gains least. Layers count where they
 //!    overlap: those that came with another worker's partitions lie beside a worker's own, and add nothing to a lookup.
 //! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
-//!    enough of their rows are retractions.
+//!    enough of their bytes are retractions that may cancel.
 //! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten; unless
 //!    its arrangement is busy and it is in the lowest tier, which will be merged within a few commits anyway.
 //!
@@ -30,12 +30,14 @@ const MAX_SIDE_BY_SIDE: u64 = 3;
 const LARGE_ROWS: u64 = 1 << 21;
 /// Layers of fewer rows than this are all in the first tier.
 const FIRST_TIER_ROWS: u64 = 256;
+/// A wide row counts toward its layer's tier once for each this many bytes, as that is what merging it costs.
+const BYTES_PER_COUNTED_ROW: u64 = 256;
 
-/// A small arrangement is merged whole once one row in this many is a retraction. The row that it cancels is dead too,
-/// so that is when half of its rows are.
-const SMALL_ROWS_PER_RETRACTION: u64 = 4;
+/// A small arrangement is merged whole once one byte in this many is of a retraction. The row that it cancels is dead too,
+/// so that is when half of it is.
+const SMALL_BYTES_PER_RETRACTED_BYTE: u64 = 4;
 /// The same for a large one, whose size matters: it stays within 4/3 of its live rows.
-const LARGE_ROWS_PER_RETRACTION: u64 = 8;
+const LARGE_BYTES_PER_RETRACTED_BYTE: u64 = 8;
 
 /// What an arrangement's runs are merged for.
 #[derive(Clone, Copy, PartialEq)]
@@ -76,7 +78,8 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, used: Use, census: O
     }
     let tier = |size: &Size| {
         let fan_in = if used == Use::Read && size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
-        (fan_in, size.rows.max(FIRST_TIER_ROWS).ilog2() / fan_in.ilog2())
+        let rows = size.rows.max(size.unpacked_bytes / BYTES_PER_COUNTED_ROW);
+        (fan_in, rows.max(FIRST_TIER_ROWS).ilog2() / fan_in.ilog2())
     };
     let may_be_dead = used != Use::PendingTotals;
     if census.is_none() && !may_be_due(&runs.stored, may_be_dead, tier) {
@@ -104,21 +107,36 @@ pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, used: Use, census: O
 
 /// Whether a tier may be full, or many rows dead. It is far quicker than finding out.
 fn may_be_due(runs: &[Arc<Run>], may_be_dead: bool, tier: impl Fn(&Size) -> (u64, u32)) -> bool {
-    let (mut counts, size) = ([0; u64::BITS as usize], runs.iter().map(|run| run.size).sum::<Size>());
+    let (mut counts, sizes) = ([0; u64::BITS as usize], runs.iter().map(|run| &run.size));
+    let bytes: u64 = sizes.clone().map(|size| size.unpacked_bytes).sum();
     let mut fills_tier = |run: &Run| {
         let (fan_in, number) = tier(&run.size);
         counts[number as usize] += 1;
         counts[number as usize] >= fan_in
     };
     runs.iter().any(|run| run.layer.is_some() || fills_tier(run))
-        || may_be_dead && runs.len() > 1 && size.retractions * 2 * LARGE_ROWS_PER_RETRACTION >= size.rows
+        || may_be_dead && runs.len() > 1 && cancelling_bytes(sizes) * 2 * LARGE_BYTES_PER_RETRACTED_BYTE >= bytes
 }
 
 /// Whether it pays to merge all `free` layers. They must be nearly all rows, or the retractions might cancel nothing.
 fn has_many_dead_rows(free: &BTreeMap<Layer, Size>, all_rows: u64, sizes: &Sizes) -> bool {
-    let (rows, retractions) = free.values().fold((0, 0), |sum, it| (sum.0 + it.rows, sum.1 + it.retractions));
-    let limit = if rows < sizes.small_merge_rows { SMALL_ROWS_PER_RETRACTION } else { LARGE_ROWS_PER_RETRACTION };
-    free.len() > 1 && retractions * limit >= rows && (all_rows - rows) * 2 * limit <= rows
+    let Size { rows, unpacked_bytes: bytes, .. } = free.values().copied().sum();
+    let limit =
+        if rows < sizes.small_merge_rows { SMALL_BYTES_PER_RETRACTED_BYTE } else { LARGE_BYTES_PER_RETRACTED_BYTE };
+    free.len() > 1 && cancelling_bytes(free.values()) * limit >= bytes && (all_rows - rows) * 2 * limit <= rows
+}
+
+/// About the bytes of the retractions that a merge of these layers may cancel.
+///
+/// No two rows of one layer cancel, so one of each pair lies outside the largest. Retractions that a merge has left over
+/// therefore make the next one due only after changes in proportion to its cost.
+fn cancelling_bytes<'a>(layers: impl Iterator<Item = &'a Size>) -> u64 {
+    let (mut retracted, mut all, mut largest) = (0, 0, 0);
+    for &Size { rows, retractions, unpacked_bytes: bytes, .. } in layers {
+        retracted += (bytes as f64 * retractions as f64 / rows as f64) as u64;
+        (all, largest) = (all + bytes, bytes.max(largest));
+    }
+    retracted.min(all - largest)
 }
 
 /// The tiers that have their fan-in, the smallest first. A `tier` is named by that and by its number.
