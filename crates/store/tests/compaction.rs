@@ -125,11 +125,15 @@ struct Window {
 impl Window {
     const ROWS: usize = 20_000;
 
-    /// Each of two steps of a scan leaves its own fences.
-    async fn scanned(seed: u64, sizes: Sizes) -> Self {
+    fn empty(seed: u64, sizes: Sizes) -> Self {
         let types = vec![DataType::Int64, DataType::Int64, DataType::Int16];
         let worker = Worker::new(Layout::new(types, &[0], &[SortKey::ascending(1)]), sizes);
-        let mut window = Self { worker, rng: StdRng::seed_from_u64(seed), rows: VecDeque::new() };
+        Self { worker, rng: StdRng::seed_from_u64(seed), rows: VecDeque::new() }
+    }
+
+    /// Each of two steps of a scan leaves its own fences.
+    async fn scanned(seed: u64, sizes: Sizes) -> Self {
+        let mut window = Self::empty(seed, sizes);
         for _ in 0..2 {
             let mut truncator = Truncator::new(window.worker.state.trace(ID).layout(), 8, Self::ROWS / 2);
             truncator.add(&window.insert(Self::ROWS / 2));
@@ -232,4 +236,19 @@ async fn whichever_runs_are_merged_a_key_is_exact_up_to_a_fence_that_outweighs_t
         window.slide(0, window.rows.len()).await;
         window.check().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_outlasts_retractions_whose_rows_are_in_a_run_that_is_not_merged() {
+    let mut window = Window::empty(0, Sizes::default());
+    window.worker.state.set_truncated(ID);
+    let mut fence = Window::changes(&[(13, -1)], 1);
+    fence.columns[2] = Arc::new(Int16Array::from(vec![Mark::Fence as i16]));
+    window.worker.commit(&fence).await;
+    window.slide(10_000, 0).await;
+    for _ in 0..3 {
+        window.slide(0, 10).await;
+    }
+    assert_eq!(window.worker.state.most_runs(), 2, "the fence has been merged with the retractions alone");
+    window.check().await;
 }
