@@ -46,13 +46,17 @@ Bytes and rows only: the machine was too crowded for times. The first four lines
 
 | | before | after |
 | --- | --: | --: |
-| 100 updates of one narrow row, which alone write 151 kB: beside 20,000 retractions | 29.4 MB | AFTER1 |
-| beside two rows of 200 kB | 20.2 MB | AFTER2 |
-| beside 100 rows of 10 kB | 33.3 MB | AFTER3 |
+| 100 updates of one narrow row, which alone write 151 kB: beside 20,000 retractions | 29.4 MB | 198 kB |
+| beside two rows of 200 kB | 20.2 MB | 212 kB |
+| beside 100 rows of 10 kB | 33.3 MB | 212 kB |
 | moves of an idle run in 100 commits of another arrangement | 49 | 1 |
 | a commit of ten rows under `max`, once half of a million rows have been updated; 8 kB without truncation | 4,813 kB | 8.7 kB |
 
-SLIDING
+A window of 20,000 rows, replaced twice over in 1,000 commits, kept 506 rows after its scan and 561 at the end. Each 100 commits wrote between 361 and 378 kB.
+The benchmark's hour of `sliding` has not been run again.
+
+**A mistake that the random test missed:** giving the fence the net weight. A fence of a large scan is so heavy that it takes nearly all of the table's deletions to use it up.
+So a test of its own begins with a fence of weight 1.
 
 ## What is left
 
