@@ -3,10 +3,11 @@
 //! Each epoch appends runs in memory. The [`flush`] task turns them into stored runs, and the [`compaction`] tasks
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
 //! its appends alone, and none of this work is on a barrier's path. The one exception is rows that nobody reads: those beyond
-//! the [fences](compaction::fences) of a truncated arrangement.
+//! the [`fences`] of a truncated arrangement.
 
 mod backlog;
 mod compaction;
+mod fences;
 mod flush;
 mod fuel;
 mod ingest;

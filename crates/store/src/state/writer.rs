@@ -25,7 +25,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::Sizes;
-use super::compaction::fences::Fenced;
+use super::fences::Fenced;
 use super::fuel::Fuel;
 use crate::bucket::seal;
 use crate::format;
@@ -68,7 +68,7 @@ pub(super) struct Input {
     pub range: Range<Key>,
     /// Whether keys will be looked up in the run often enough to pay for a Bloom filter.
     pub is_probed: bool,
-    /// Whether the rows beyond [fences](super::compaction::fences) are dropped.
+    /// Whether the rows beyond [fences](super::fences) are dropped.
     pub is_truncated: bool,
 }
 

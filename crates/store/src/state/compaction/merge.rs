@@ -10,7 +10,7 @@
 //!   output             :               [========]
 //! ```
 //!
-//! Every slice swaps some segments for runs with the same sum, but for the rows beyond [fences](super::fences). So the
+//! Every slice swaps some segments for runs with the same sum, but for the rows beyond [fences](crate::state::fences). So the
 //! arrangement is right after each, and a commit that lists its runs has the merge's progress too.
 
 use std::cmp::Reverse;
@@ -35,7 +35,7 @@ pub(super) struct Slice {
     pub merge: Layer,
     /// Whether its output needs a Bloom filter. Pending totals do not, as they are few and only clients read them.
     pub is_probed: bool,
-    /// Whether its arrangement has [fences](super::fences).
+    /// Whether its arrangement has [fences](crate::state::fences).
     pub is_truncated: bool,
     /// Whether its merge only copies one layer to another object.
     pub is_move: bool,

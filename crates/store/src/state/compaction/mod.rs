@@ -6,7 +6,6 @@
 //!
 //! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
-pub mod fences;
 pub mod merge;
 
 mod policy;

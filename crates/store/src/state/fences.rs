@@ -21,7 +21,7 @@ use crate::{Key, Layout, Mark, Page, Sorted};
 
 /// How far the pages of one merge, taken in order, are known to lie beyond a fence. A large key spans many pages.
 #[derive(Clone, Default)]
-pub(in crate::state) struct Fenced {
+pub(super) struct Fenced {
     /// The end of the last key that had a fence.
     until: Option<Key>,
 }
