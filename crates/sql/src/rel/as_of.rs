@@ -21,8 +21,7 @@ impl Inequality<'_> {
     /// Whether this order of `rel`, whose columns are the own side's, begins with the rows nearest to the other side.
     fn is_nearest_first(&self, first: &Sort, rel: &Rel) -> bool {
         let (key, own) = (rel.definition(first.key.clone()), rel.definition(self.own.clone()));
-        // Such a cast keeps distinct values distinct.
-        let is_widened = matches!(&own.node, Node::Call(Function::Cast, from) if from[0] == key && !own.can_fail());
+        let is_widened = own.is_lossless_cast() && own.arguments()[0] == key && !key.can_fail();
         let is_exact =
             !own.ty.is_float() && !matches!(own.node, Node::Call(Function::Key, _)) && own.clone().key() == own;
         first.descending == self.is_below && is_exact && (key.node == own.node || is_widened)

@@ -360,6 +360,16 @@ fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Sca
     Ok(scaled(whole, 0))
 }
 
+/// Whether `extract` has this field for values of type `ty`. It then has it for all of them.
+pub(super) fn has_field(ty: Type, name: &str) -> bool {
+    let field = Field::named(name);
+    match ty {
+        Type::Time => extract_from_time(0, &field).is_ok(),
+        Type::Interval => extract_from_interval(Interval::default(), &field).is_ok(),
+        _ => extract(ty, 0, &field).is_ok(),
+    }
+}
+
 /// Fields of instants, as the clocks of a zone show them.
 pub(super) fn extract_in(zone: Zone, rows: Rows) -> Result<ArrayRef> {
     extract_all(rows, |at: i64, field| {

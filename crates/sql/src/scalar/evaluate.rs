@@ -1,7 +1,7 @@
 //! The evaluator.
 //!
 //! A row fails only by an expression that SQL would have evaluated for that row. So an argument of `AND`, `OR`, `CASE`
-//! or `COALESCE` that can fail is shown just the rows that reach it; one that can't is quicker to run on them all.
+//! or `COALESCE` that can fail is shown just the rows that reach it, as is a costly one. A cheap one is quicker to run on them all.
 
 use std::hash::Hash;
 use std::hint::select_unpredictable;
@@ -248,7 +248,7 @@ impl Scalar {
         let wanted = mask.count_set_bits();
         if wanted == 0 {
             return Self::null(self.ty).constant();
-        } else if wanted == mask.len() || !self.can_fail() {
+        } else if wanted == mask.len() || self.is_cheap() {
             return self.run(columns, mask.len());
         }
         let (mut kept, predicate) = (columns.to_vec(), BooleanArray::new(mask.clone(), None));

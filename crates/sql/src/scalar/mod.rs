@@ -12,6 +12,7 @@ mod code;
 mod compare;
 mod documents;
 mod evaluate;
+mod failure;
 mod json_path;
 mod jsonb;
 mod like;
@@ -403,12 +404,12 @@ impl Scalar {
         }
     }
 
-    /// True just when all are. The tests that can't fail go first, and so guard the others.
+    /// True just when all are. The tests that can't fail go first, and so guard the others. Of those, the cheap ones lead.
     pub fn all(mut tests: Vec<Self>) -> Option<Self> {
         if tests.len() <= 1 {
             return tests.pop();
         }
-        tests.sort_by_key(Self::can_fail);
+        tests.sort_by_key(|test| (test.can_fail(), !test.is_cheap()));
         if tests.iter().any(Self::can_fail) {
             tests = tests.into_iter().map(|test| Self::test(Function::IsTrue, vec![test])).collect();
         }
@@ -492,67 +493,6 @@ impl Scalar {
     /// How many calls it makes.
     pub fn size(&self) -> usize {
         usize::from(matches!(self.node, Node::Call(..))) + self.arguments().iter().map(Self::size).sum::<usize>()
-    }
-
-    /// Whether some row might make it fail.
-    pub fn can_fail(&self) -> bool {
-        !matches!(self.node, Node::Call(Function::OrNull, _))
-            && (self.can_fail_itself() || self.arguments().iter().any(Self::can_fail))
-    }
-
-    /// The same, given that its arguments don't.
-    pub fn can_fail_itself(&self) -> bool {
-        use Function::*;
-        let safe = match &self.node {
-            Node::Column(_) | Node::Literal(_) | Node::Call(OrNull, _) => true,
-            Node::Call(Cast, from) => {
-                from[0].ty == self.ty && self.ty.is_collatable() || cast::is_safe(from[0].ty, self.ty)
-            }
-            Node::Call(Strings(self::Strings::Like), arguments) => {
-                arguments[1].as_literal().flatten().is_some_and(|pattern| !like::ends_in_escape(pattern))
-            }
-            Node::Call(Strings(function), _) => matches!(function, self::Strings::Lower | self::Strings::Length),
-            Node::Call(Unicode(function), _) => matches!(function, self::Unicode::Lower | self::Unicode::Collate),
-            Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
-                matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
-            }
-            Node::Call(Sums(sums), _) => {
-                matches!(
-                    sums,
-                    self::Sums::ToTerms | self::Sums::ProductToTerms | self::Sums::ToSketch | self::Sums::Limb { .. }
-                )
-            }
-            // A quotient or remainder by more than 1 is no larger than its dividend. Only a float's can underflow.
-            Node::Call(Arithmetic(self::Arithmetic::Divide | self::Arithmetic::Remainder), operands)
-                if !self.ty.is_float() =>
-            {
-                operands[1]
-                    .as_literal()
-                    .flatten()
-                    .and_then(|text| text.parse().ok())
-                    .is_some_and(|divisor: f64| divisor > 1.0)
-            }
-            // The type of its result was chosen to have room.
-            Node::Call(Arithmetic(_), _) => matches!(self.ty, Type::Decimal { .. }),
-            Node::Call(function, _) => {
-                matches!(
-                    function,
-                    And | Or
-                        | Case
-                        | Coalesce
-                        | Not
-                        | IsNull
-                        | IsTrue
-                        | Compare(_)
-                        | In
-                        | Key
-                        | Position
-                        | EagerOr
-                        | Parameter(_)
-                )
-            }
-        };
-        !safe
     }
 
     /// The values of expressions of type `ty` that read no column, as one column.

@@ -2,6 +2,7 @@
 
 mod cases;
 mod expiry;
+mod failures;
 mod ingest;
 mod meanings;
 mod memory;

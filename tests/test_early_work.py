@@ -1,0 +1,86 @@
+"""Work that a view does before its joins, or once for several sinks: its plans, its answers, and its errors."""
+
+import re
+
+import pytest
+
+ROWS = 150_000
+#: Its month begins before time does.
+FIRST_DAY = "4714-11-24 00:00:00+00 BC"
+JOINED = "FROM orders o JOIN customers c ON c.id = o.customer"
+PADDED = "FROM orders o LEFT JOIN customers c ON c.id = o.customer"
+CHANGES = [
+    "DELETE FROM orders WHERE id % 7 = 0 OR customer = 3",
+    "UPDATE orders SET customer = (customer + 1) % 60, price = price + 1, at = at + '20 days' WHERE id % 101 = 0",
+    "UPDATE customers SET region = 'moved', profile = '{\"tier\": 9}' WHERE id % 5 = 0",
+    "DELETE FROM customers WHERE id = 7",
+    "INSERT INTO customers VALUES (55, 'new', NULL, NULL)",
+]
+
+
+@pytest.fixture
+def shop(cluster, oracle):
+    """Orders of the customers 0 to 59, of whom those from 50 on are unknown."""
+    oracle.run(
+        """CREATE TABLE orders
+            (id int PRIMARY KEY, customer int, price int, quantity int, weight float8, at timestamptz, note jsonb)""",
+        "CREATE TABLE customers (id int PRIMARY KEY, name text, region text, profile jsonb)",
+        f"""INSERT INTO orders SELECT n, nullif(n % 60, 9), nullif(n::bigint * 7919 % 100003, 5), nullif(n % 9, 0),
+            n % 1000 / 4.0, to_timestamp(nullif(n % 50021, 8) * 300),
+            jsonb_build_object('kind', n % 3, 'parts', jsonb_build_array(n % 5), 'text', md5(n::text))
+            FROM generate_series(1, {ROWS}) n""",
+        """INSERT INTO customers SELECT n, 'customer ' || n, 'region ' || n % 4, jsonb_build_object('tier', n % 3)
+            FROM generate_series(0, 49) n""",
+    )
+    return cluster
+
+
+def create(cluster, oracle, query, broadcast_joins="DEFAULT"):
+    """Creates the view `v` on both, and returns its plan with the rows that each step has handled."""
+    oracle.expect_views({"v": query})
+    settings = ["SET share_indexes = off", f"SET broadcast_joins = {broadcast_joins}"]
+    cluster.sql(*settings, f"CREATE MATERIALIZED VIEW v AS {query}")
+    oracle.run("SELECT * FROM v")
+    return "\n".join(line for [line] in cluster.sql("EXPLAIN ANALYZE MATERIALIZED VIEW v"))
+
+
+def most_rows_stored(plan):
+    return max(map(int, re.findall(r"into state.*rows=(\d+)", plan)))
+
+
+def check_changes(oracle):
+    for change in CHANGES:
+        oracle.run(change, "SELECT * FROM v")
+
+
+def check_fails_only_with_a_match(oracle, spoil, mend, sqlstate):
+    """The order 58 has no customer until one is added."""
+    oracle.run(f"UPDATE orders SET {spoil} WHERE id = 58", "SELECT * FROM v")
+    for repair in ["DELETE FROM customers WHERE id = 58", f"UPDATE orders SET {mend} WHERE id = 58"]:
+        oracle.run("INSERT INTO customers VALUES (58, 'late', 'region 1', NULL)")
+        assert oracle.same("SELECT * FROM v").sqlstate == sqlstate
+        oracle.run(repair, "SELECT * FROM v")
+
+
+@pytest.mark.parametrize(
+    "key",
+    ["date_trunc('week', at)", "extract(dow FROM at)", "at::date", "upper(note ->> 'kind')", "note #>> '{parts,0}'"],
+)
+def test_rows_are_summed_before_a_join_by_a_key_that_cannot_fail(shop, oracle, key):
+    query = f"SELECT region, {key} AS key, sum(price::bigint * quantity) {JOINED} GROUP BY 1, 2"
+    plan = create(shop, oracle, query, broadcast_joins="never")
+    assert most_rows_stored(plan) < ROWS / 2, plan
+    oracle.run(f"UPDATE orders SET at = '{FIRST_DAY}' WHERE id < 100")
+    check_changes(oracle)
+
+
+def test_a_cast_that_loses_digits_is_not_taken_for_the_order_of_an_as_of_join(cluster, oracle):
+    oracle.run(
+        "CREATE TABLE asks (id int PRIMARY KEY, day date)", "CREATE TABLE quotes (id int PRIMARY KEY, at timestamp)"
+    )
+    oracle.run("INSERT INTO asks SELECT n, '2023-12-31'::date + n FROM generate_series(0, 5) n")
+    oracle.run(
+        "INSERT INTO quotes SELECT n, '2024-01-01'::timestamp + n * interval '7 hours' FROM generate_series(0, 9) n"
+    )
+    latest = "SELECT q.id AS quote FROM quotes q WHERE q.at::date <= a.day ORDER BY q.at DESC LIMIT 1"
+    oracle.same_as_read_and_view(f"SELECT a.id, quote FROM asks a LEFT JOIN LATERAL ({latest}) q ON true")
