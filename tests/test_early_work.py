@@ -74,6 +74,15 @@ def test_rows_are_summed_before_a_join_by_a_key_that_cannot_fail(shop, oracle, k
     check_changes(oracle)
 
 
+def test_a_filter_that_can_fail_serves_several_sinks_and_fails_while_a_bad_row_is_there(shop, oracle):
+    distinct = "count(DISTINCT quantity) AS a, count(DISTINCT weight) AS b"
+    create(shop, oracle, f"SELECT customer, sum(price), {distinct} FROM orders WHERE price / quantity > 9 GROUP BY 1")
+    for bad in ["id = 1", "id % 1000 = 1"]:
+        oracle.run(f"UPDATE orders SET quantity = 0 WHERE {bad}")
+        assert oracle.same("SELECT * FROM v").sqlstate == "22012"
+        oracle.run("UPDATE orders SET quantity = 2 WHERE quantity = 0", "SELECT * FROM v")
+
+
 def test_a_cast_that_loses_digits_is_not_taken_for_the_order_of_an_as_of_join(cluster, oracle):
     oracle.run(
         "CREATE TABLE asks (id int PRIMARY KEY, day date)", "CREATE TABLE quotes (id int PRIMARY KEY, at timestamp)"

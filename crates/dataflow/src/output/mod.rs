@@ -131,6 +131,9 @@ pub(crate) struct Output<'a> {
     errors: Errors,
     /// Whether the rows in hand have met the present transform before, so that its errors are counted already.
     is_repeat: bool,
+    /// How many sinks share the present transform. Each counts its errors, so that their weights don't depend on which sinks
+    /// share a flow.
+    sharing_sinks: i64,
     pieces: Vec<Piece>,
     /// The rows that have been through all transforms, if they go here and to no arrangement.
     collected: Option<Vec<Changes>>,
@@ -178,6 +181,7 @@ impl<'a> Output<'a> {
             common_filters: None,
             errors: BTreeMap::new(),
             is_repeat: false,
+            sharing_sinks: 1,
             pieces: Vec::new(),
             collected: None,
             refusal: None,
@@ -205,7 +209,7 @@ impl<'a> Output<'a> {
         let is_reached = |&sink: &usize| probed.only.as_ref().is_none_or(|(id, _)| has(&self.sinks[sink], *id));
         let sinks = Vec::from_iter((0..self.sinks.len()).filter(is_reached));
         let outcome = self.run(&sinks, 0, changes.clone(), probed).await;
-        self.is_repeat = false;
+        (self.is_repeat, self.sharing_sinks) = (false, 1);
         outcome
     }
 
@@ -226,16 +230,14 @@ impl<'a> Output<'a> {
         let (all, max_bytes) = (self.sinks, self.host.tuning.batch_bytes);
         while !changes.is_empty() && !sinks.is_empty() && self.refusal.is_none() {
             let (next, len) = (all[sinks[0]].transforms.get(place), changes.len());
-            // Each sink counts its own errors, so that their weights don't depend on which sinks share a flow.
-            let is_shared = |sink: &usize| {
-                *sink == sinks[0] || all[*sink].transforms.get(place) == next && !next.is_some_and(Transform::can_fail)
-            };
+            let is_shared = |sink: &usize| *sink == sinks[0] || all[*sink].transforms.get(place) == next;
             if !sinks.iter().all(is_shared) {
                 let (alike, others): (Vec<_>, Vec<_>) = sinks.iter().copied().partition(is_shared);
                 self.run_parts(&alike, place, [changes.clone()].into_iter(), probed).await?;
                 return self.run_parts(&others, place, [changes].into_iter(), probed).await;
             }
             self.is_repeat = probed.is_repeat(&all[sinks[0]].transforms[place..]);
+            self.sharing_sinks = sinks.len() as i64;
             let is_read = |column| sinks.iter().any(|&sink| is_read(&all[sink].transforms[place + 1..], column));
             let slices =
                 |rows: Changes, step| (0..len).step_by(step).map(move |start| rows.slice(start..len.min(start + step)));
@@ -435,7 +437,9 @@ impl<'a> Output<'a> {
 
     fn count(&mut self, errors: Errors) {
         if !self.is_repeat {
-            errors.into_iter().for_each(|(error, weight)| add(&mut self.errors, error, weight));
+            for (error, weight) in errors {
+                add(&mut self.errors, error, weight.wrapping_mul(self.sharing_sinks));
+            }
         }
     }
 

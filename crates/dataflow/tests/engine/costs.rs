@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
-use seamline_core::expr::{Pin, Selection};
+use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Reach, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
@@ -72,6 +72,30 @@ fn a_window_of_bounded_reach_is_computed_only_around_a_change() {
         // Here the function takes time too, for each row that it sees before the change and after it.
         let rows = rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions, reach }).await;
         assert!(rows <= 20, "{rows}");
+    });
+}
+
+#[test]
+fn an_expression_that_can_fail_is_evaluated_once_for_all_its_sinks() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let (table, mut slow) = (cluster.create_table(2, &[0]), Op::Slow(1).of(&[0]));
+        if let Expr::Call { can_fail, .. } = &mut slow {
+            *can_fail = true;
+        }
+        let extremes = Plan::Aggregate {
+            input: Box::new(Plan::Project(scan(table), vec![slow, Expr::Column(1)])),
+            keys: vec![1],
+            aggregates: vec![Aggregate::Min(0), Aggregate::Max(0)],
+            has_small_groups: false,
+        };
+        cluster.create_view(extremes, None, Placement::Owner);
+        cluster.finish_backfills().await;
+
+        let began = PROCESSOR_TIME.get();
+        cluster.put(table, (0..10).map(|key| (vec![Some(key), Some(1)], false)).collect());
+        cluster.commit().await;
+        assert_eq!((PROCESSOR_TIME.get() - began).as_millis(), 10);
     });
 }
 
