@@ -83,6 +83,51 @@ def test_a_filter_that_can_fail_serves_several_sinks_and_fails_while_a_bad_row_i
         oracle.run("UPDATE orders SET quantity = 2 WHERE quantity = 0", "SELECT * FROM v")
 
 
+@pytest.mark.parametrize("zone", ["UTC", "America/Sao_Paulo"])
+def test_rows_are_summed_before_a_join_by_their_month(shop, oracle, zone):
+    month = f"date_trunc('month', at AT TIME ZONE '{zone}')"
+    plan = create(
+        shop, oracle, f"SELECT region, {month} AS month, sum(price) {JOINED} GROUP BY 1, 2", broadcast_joins="never"
+    )
+    assert most_rows_stored(plan) < ROWS / 10, plan
+    check_changes(oracle)
+    check_fails_only_with_a_match(oracle, "at = '4714-11-26 00:00:00+00 BC'", "at = NULL", "22008")
+
+
+def test_a_sum_by_month_still_starts_from_one_by_day(shop):
+    query = f"SELECT region, date_trunc('UNIT', at) AS period, sum(price) {JOINED} GROUP BY 1, 2"
+    shop.sql("SET broadcast_joins = never", f"CREATE MATERIALIZED VIEW days AS {query.replace('UNIT', 'day')}")
+    plan = shop.sql(
+        "SET broadcast_joins = never", f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query.replace('UNIT', 'month')}"
+    )
+    assert "starts from the state of days" in str(plan)
+
+
+def test_a_left_join_fails_for_a_key_without_a_match(shop, oracle):
+    query = f"SELECT region, 9 / quantity AS key, count(*) {PADDED} GROUP BY 1, 2"
+    plan = create(shop, oracle, query, broadcast_joins="never")
+    assert most_rows_stored(plan) < ROWS / 10, plan
+    oracle.run("UPDATE orders SET quantity = 0 WHERE id = 58")
+    assert oracle.same("SELECT * FROM v").sqlstate == "22012"
+    oracle.run("DELETE FROM orders WHERE id = 58")
+    check_changes(oracle)
+
+
+def test_operands_that_can_fail_are_summed_before_a_join(shop, oracle):
+    sums = """sum(price * quantity) AS a, count(price * quantity) AS b, sum(weight * quantity) AS c,
+        sum((note ->> 'kind')::numeric) AS d"""
+    plan = create(shop, oracle, f"SELECT region, {sums} {JOINED} GROUP BY 1", broadcast_joins="never")
+    assert most_rows_stored(plan) < ROWS / 10, plan
+    check_changes(oracle)
+    check_fails_only_with_a_match(oracle, "price = 2000000000, quantity = 2", "quantity = 1", "22003")
+
+
+def test_a_sum_that_nothing_reads_raises_no_error(shop, oracle):
+    groups = f"SELECT region, count(*) AS n, sum(price / quantity) AS unread {JOINED} GROUP BY 1"
+    create(shop, oracle, f"SELECT region, n FROM ({groups}) g", broadcast_joins="never")
+    oracle.run("UPDATE orders SET quantity = 0 WHERE id = 1", "SELECT * FROM v")
+
+
 def test_a_cast_that_loses_digits_is_not_taken_for_the_order_of_an_as_of_join(cluster, oracle):
     oracle.run(
         "CREATE TABLE asks (id int PRIMARY KEY, day date)", "CREATE TABLE quotes (id int PRIMARY KEY, at timestamp)"

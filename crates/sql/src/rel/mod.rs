@@ -9,6 +9,7 @@ mod canonical;
 mod clock;
 mod clock_errors;
 mod decorrelate;
+mod early_values;
 mod failing_rows;
 mod group_early;
 mod guard;
@@ -465,7 +466,13 @@ impl Rel {
             rel.group_early();
         }
         planner.plan(&mut rel, ids);
-        rel.prune_to(ids, keep(columns.iter().copied()))
+        let mut rel = rel.prune_to(ids, keep(columns.iter().copied()));
+        if planner.broadcasts != Broadcasts::Inapplicable
+            && rel.compute_before_joins(planner.catalog, planner.statistics, ids)
+        {
+            rel = rel.prune_to(ids, keep(columns.iter().copied()));
+        }
+        rel
     }
 
     /// A view's optimized query, with the joins that would form far more pairs than they keep rewritten not to.
