@@ -128,6 +128,25 @@ def test_a_sum_that_nothing_reads_raises_no_error(shop, oracle):
     oracle.run("UPDATE orders SET quantity = 0 WHERE id = 1", "SELECT * FROM v")
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT name, max(price), min(weight), count(quantity), sum(price), avg(weight) {JOINED} GROUP BY 1",
+        f"SELECT max(at), min(name), count(*) AS n, count(DISTINCT region), sum(DISTINCT quantity) {JOINED}",
+        f"SELECT region, date_trunc('month', at) AS month, max(price), count(*) {JOINED} GROUP BY ROLLUP (1, 2)",
+        f"SELECT region, max(price), count(*) {PADDED} GROUP BY 1",
+        "SELECT region, max(price), count(*) FROM orders o JOIN customers c ON c.id / 2 = o.customer % 25 GROUP BY 1",
+    ],
+    ids=["by_name", "of_all_rows", "by_month", "left_join", "many_to_many"],
+)
+def test_extremes_are_taken_before_a_join(shop, oracle, query):
+    plan = create(shop, oracle, query)
+    assert "join" not in re.search(r"scan orders.*\n(    ->.*\n)+", plan)[0], plan
+    assert max(map(int, re.findall(r"into state \d+ \((?:name|region).*rows=(\d+)", plan))) < ROWS / 100, plan
+    check_changes(oracle)
+    oracle.run("DELETE FROM orders WHERE price > 50000", "SELECT * FROM v", "DELETE FROM orders", "SELECT * FROM v")
+
+
 def test_a_cast_that_loses_digits_is_not_taken_for_the_order_of_an_as_of_join(cluster, oracle):
     oracle.run(
         "CREATE TABLE asks (id int PRIMARY KEY, day date)", "CREATE TABLE quotes (id int PRIMARY KEY, at timestamp)"
@@ -138,3 +157,9 @@ def test_a_cast_that_loses_digits_is_not_taken_for_the_order_of_an_as_of_join(cl
     )
     latest = "SELECT q.id AS quote FROM quotes q WHERE q.at::date <= a.day ORDER BY q.at DESC LIMIT 1"
     oracle.same_as_read_and_view(f"SELECT a.id, quote FROM asks a LEFT JOIN LATERAL ({latest}) q ON true")
+
+
+def test_extremes_wait_for_a_join_that_drops_most_rows_or_guards_their_operand(shop):
+    for query in [f"max(price) {JOINED} WHERE name LIKE '% 7'", f"max(price / quantity) {JOINED}"]:
+        plan = str(shop.sql(f"EXPLAIN (COSTS OFF) CREATE MATERIALIZED VIEW v AS SELECT region, {query} GROUP BY 1"))
+        assert plan.count("aggregate") == 1, plan

@@ -8,6 +8,7 @@ mod buckets;
 mod cost;
 mod estimate;
 mod graph;
+mod partial_aggregates;
 mod search;
 
 use recursive::recursive;
@@ -16,6 +17,7 @@ use seamline_core::Catalog;
 use self::cost::{CostModel, Grouping};
 use self::estimate::Estimate;
 use self::graph::Graph;
+use self::partial_aggregates::PartialAggregate;
 use super::Rel;
 use crate::scalar::Ids;
 use crate::statistics::Statistics;
@@ -77,9 +79,16 @@ impl JoinPlanner<'_> {
 
     fn visit_anew(&self, rel: &mut Rel, grouping: Option<Grouping>, planning: &mut Planning) -> Estimate {
         if !graph::is_root(rel) {
+            let is_view = self.broadcasts != Broadcasts::Inapplicable;
+            let partial = if is_view { PartialAggregate::of(rel) } else { None };
             let mut grouping = Grouping::of(rel);
             let inputs =
                 Vec::from_iter(rel.inputs_mut().into_iter().map(|input| self.visit(input, grouping.take(), planning)));
+            if let Some(mut rewritten) = partial.and_then(|it| it.if_worthwhile(&inputs[0], self, planning)) {
+                let estimate = self.visit(&mut rewritten, None, planning);
+                *rel = rewritten;
+                return estimate;
+            }
             if let Rel::Sort { has_many_rows, .. } = rel {
                 *has_many_rows = inputs[0].rows > MAX_ROWS_IN_ONE_SORT;
             }
