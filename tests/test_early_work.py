@@ -163,3 +163,13 @@ def test_extremes_wait_for_a_join_that_drops_most_rows_or_guards_their_operand(s
     for query in [f"max(price) {JOINED} WHERE name LIKE '% 7'", f"max(price / quantity) {JOINED}"]:
         plan = str(shop.sql(f"EXPLAIN (COSTS OFF) CREATE MATERIALIZED VIEW v AS SELECT region, {query} GROUP BY 1"))
         assert plan.count("aggregate") == 1, plan
+
+
+def test_a_join_stores_the_members_of_a_document_and_not_the_document(shop, oracle):
+    members = """o.id, note ->> 'kind' AS kind, (note -> 'parts' ->> 0)::int AS part, profile ->> 'tier' AS tier,
+        profile ? 'tier' AS has"""
+    joins = f"{PADDED} WHERE note -> 'kind' IS DISTINCT FROM profile -> 'tier'"
+    plan = create(shop, oracle, f"SELECT {members} {joins}", broadcast_joins="never")
+    stored = ", ".join(re.findall(r"into state \d+ \((.*?)\)  ", plan)).split(", ")
+    assert "f(note)" in stored and "note" not in stored, plan
+    check_changes(oracle)

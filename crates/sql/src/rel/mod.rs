@@ -10,6 +10,7 @@ mod clock;
 mod clock_errors;
 mod decorrelate;
 mod early_values;
+mod extract_early;
 mod failing_rows;
 mod group_early;
 mod guard;
@@ -469,6 +470,7 @@ impl Rel {
         let mut rel = rel.prune_to(ids, keep(columns.iter().copied()));
         if planner.broadcasts != Broadcasts::Inapplicable
             && rel.compute_before_joins(planner.catalog, planner.statistics, ids)
+                | rel.extract_early(planner.catalog, ids)
         {
             rel = rel.prune_to(ids, keep(columns.iter().copied()));
         }
