@@ -31,7 +31,7 @@ impl Scalar {
     pub fn is_lossless_cast(&self) -> bool {
         let Node::Call(Function::Cast, from) = &self.node else { return false };
         let is_rounded = self.ty == Type::Time || self.ty.is_float();
-        from[0].ty == self.ty && self.ty.is_collatable() || cast::is_safe(from[0].ty, self.ty) && !is_rounded
+        cast::is_safe(from[0].ty, self.ty) && !is_rounded
     }
 
     /// What its outermost call costs for a row, or `None` if that call can fail.
@@ -47,7 +47,7 @@ impl Scalar {
             F::Greatest | F::Least => low_if(self.ty.data_type().is_primitive()),
             F::Cast => cost_of_cast(arguments[0].ty, self.ty),
             F::Strings(function) => cost_of_string_function(function, arguments),
-            F::Unicode(Unicode::Lower | Unicode::Collate) => Some(Cost::Low),
+            F::Unicode(Unicode::Lower | Unicode::Collate | Unicode::CollateC) => Some(Cost::Low),
             F::Unicode(Unicode::Upper | Unicode::Initcap) => Some(Cost::High),
             F::Bytes(Bytes::Length | Bytes::Md5 | Bytes::Sha256 | Bytes::Sha512) => Some(Cost::High),
             F::Bytes(Bytes::OfText) => high_if(literal(1)? == "UTF8"),
@@ -105,7 +105,7 @@ enum Cost {
 fn cost_of_cast(from: Type, to: Type) -> Option<Cost> {
     use Type::*;
     match (from, to) {
-        _ if from == to && to.is_collatable() || cast::is_safe(from, to) => Some(Cost::Low),
+        _ if cast::is_safe(from, to) => Some(Cost::Low),
         (Timestamp | TimestampTz, Date | Timestamp | TimestampTz) | (Boolean, Int) | (Int, Boolean) => Some(Cost::Low),
         (Text | Varchar(_), Text | Varchar(None)) => Some(Cost::Low),
         (Boolean | SmallInt | Int | BigInt | Decimal { .. } | Date | Timestamp | Uuid, Text) => Some(Cost::High),

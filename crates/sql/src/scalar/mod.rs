@@ -367,6 +367,10 @@ impl Scalar {
 
     /// A value that is stored alike just when SQL calls two of these equal, and that sorts as they do.
     pub fn key(self) -> Self {
+        // A collation's ctype has no say in order or equality.
+        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC), marked) = &self.node {
+            return marked[0].clone().key();
+        }
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
             Type::Character(None) => self.cast(Type::Text),
