@@ -9,4 +9,5 @@ pub mod store;
 mod fetcher;
 mod memory;
 mod waits;
+mod wanted;
 mod window;

@@ -1,17 +1,16 @@
 //! Fills the disk cache with partitions that another worker owns, and that may come to this one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Catalog, Commit, Extent, ObjectName, Partition, PeerAddress, Result};
+use seamline_core::{Catalog, Commit, Extent, Partition, PeerAddress, Result};
 use tokio::time::Instant;
 
-use crate::segment::Stored;
-use crate::storage::disk::Spared;
+use crate::storage::wanted::{Candidate, Followed, Wanted};
 use crate::{Manifest, Store};
 
 /// How many objects are fetched from at a time. A large one takes eight requests.
@@ -26,11 +25,10 @@ pub type AskOwner =
 /// Fetches partitions, and keeps their objects from being swept out of the cache, as no state of this worker names them.
 pub struct Prefetcher {
     store: Store,
-    spared: BTreeMap<ObjectName, Spared>,
     /// The manifests of the last fetch. While they live, only what has changed is fetched of the next.
     manifests: Vec<Arc<Manifest>>,
-    /// The segments that it wanted, those of small runs first.
-    wanted: Vec<Stored>,
+    /// The segments that it wanted of those.
+    wanted: Wanted,
     /// See [`Self::largest_first`].
     fetches_largest_first: bool,
 }
@@ -50,8 +48,8 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        let (spared, manifests, wanted) = Default::default();
-        Self { store: store.for_prefetching(), spared, manifests, wanted, fetches_largest_first: false }
+        let (manifests, wanted) = Default::default();
+        Self { store: store.for_prefetching(), manifests, wanted, fetches_largest_first: false }
     }
 
     /// One for a worker that serves nothing until it has everything. Merges replace small runs within seconds, so a fetch that
@@ -63,7 +61,7 @@ impl Prefetcher {
     /// Fills the free part of the memory cache with what the last fetch wanted, for `max_time` at most.
     pub async fn preload(&self, max_time: Duration) {
         let began = Instant::now();
-        for &segment in &self.wanted {
+        for segment in Vec::from_iter(self.wanted.segments()) {
             if began.elapsed() >= max_time || !self.store.preload(segment).await {
                 break;
             }
@@ -84,41 +82,24 @@ impl Prefetcher {
         ask_owner: Option<AskOwner>,
     ) -> Result<Fetched> {
         let (store, is_wanted) = (&self.store, |id| catalog.get(id).is_none_or(|relation| relation.is_ready()));
-        let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
-        let manifests =
-            try_join_all(owners.iter().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
-        self.manifests.clone_from(&manifests);
-        let mut runs = Vec::new();
-        for (&owner, manifest) in owners.iter().zip(&manifests) {
-            let kept =
-                BTreeSet::from_iter(partitions.iter().copied().filter(|&it| commit.ownership.owner(it) == owner));
-            let traces = manifest.traces.iter().filter(|(id, _)| is_wanted(id.relation));
-            for run in traces.flat_map(|(_, trace)| &trace.runs) {
-                let needed = run.entries.iter().filter(|entry| entry.reached(&kept).next().is_some());
-                runs.push(Vec::from_iter(needed.filter_map(|entry| Some((entry.extent()?, entry, owner)))));
-            }
+        let mut followed = Followed::new();
+        for &partition in partitions {
+            followed.entry(commit.ownership.owner(partition)).or_default().insert(partition);
         }
-        runs.sort_by_cached_key(|run| run.iter().map(|(extent, ..)| extent.len).sum::<u64>());
-
-        let (mut free_bytes, mut spared, mut missing) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
-        self.wanted.clear();
-        for (extent, entry, owner) in runs.into_iter().flatten() {
-            let Some(left) = free_bytes.checked_sub(extent.len) else { break };
-            free_bytes = left;
-            self.wanted.extend(entry.segment());
-            spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
-            missing.extend((!store.is_local(entry)).then_some((extent, entry, owner)));
-        }
-        self.spared = spared;
+        self.manifests =
+            try_join_all(followed.keys().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
+        self.wanted.update(followed, &self.manifests, is_wanted, store.disk.capacity_bytes / 2);
+        let mut missing = self.wanted.missing(store);
         if self.fetches_largest_first {
             missing.reverse();
         }
 
         let (mut cold, mut by_owner) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let (mut cold_bytes, mut left_bytes) = (0, 0);
-        for (extent, entry, owner) in missing {
+        for Candidate { segment, owner, .. } in missing {
+            let extent = segment.extent;
             if cold_bytes < max_bytes {
-                cold.extend(entry.segment());
+                cold.push(segment);
                 by_owner.entry(owner).or_default().push(extent);
                 cold_bytes += extent.len;
             } else {
@@ -140,8 +121,7 @@ impl Prefetcher {
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        let wanted_bytes = store.disk.capacity_bytes / 2 - free_bytes;
-        Ok(Fetched { wanted_bytes, cold_bytes, left_bytes, took: began.elapsed() })
+        Ok(Fetched { wanted_bytes: self.wanted.bytes(), cold_bytes, left_bytes, took: began.elapsed() })
     }
 
     /// Copies segments from their `owner`'s disk cache to this one's.

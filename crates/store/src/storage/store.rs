@@ -424,7 +424,12 @@ impl Store {
 
     /// Whether a segment is known to need no fetch. Nothing is read.
     pub(crate) fn is_local(&self, entry: &Entry) -> bool {
-        entry.segment().is_none_or(|it| self.disk.is_noted(it.extent) || self.memory.contains(it.root().extent))
+        entry.segment().is_none_or(|it| self.disk.is_noted(it.extent) || self.is_in_memory(it))
+    }
+
+    /// Whether the memory cache has a segment's root, and so most likely all of it that is used.
+    pub(crate) fn is_in_memory(&self, segment: Stored) -> bool {
+        self.memory.contains(segment.root().extent)
     }
 
     /// Fetches segments into the disk cache, but for those whose root that has, and so most likely all of them. The memory
@@ -447,7 +452,7 @@ impl Store {
 
     /// Copies a segment from the disk cache to the memory cache, if that lacks it. False if there is no room.
     pub(crate) async fn preload(&self, segment: Stored) -> bool {
-        if !self.memory.is_full() && !self.memory.contains(segment.root().extent) {
+        if !self.memory.is_full() && !self.is_in_memory(segment) {
             let bytes = self.disk.read(&[segment.extent]).await.pop().flatten();
             let parts = bytes.and_then(|bytes| segment.open(&bytes).ok());
             parts.into_iter().flatten().for_each(|(extent, part)| self.keep(extent, part));

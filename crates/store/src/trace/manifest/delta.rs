@@ -1,13 +1,14 @@
 //! The stored form of a manifest: how it differs from an earlier one, or from an empty one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use seamline_core::{Epoch, Extent};
 use serde::{Deserialize, Serialize};
 
 use super::ArrangementId;
+use super::read::Outlines;
 use crate::Layout;
 use crate::format::Document;
 use crate::trace::history::{ChangelogSegment, History, Milestone};
@@ -28,6 +29,9 @@ pub(super) struct Delta {
     pub merges: Vec<(ArrangementId, Merge)>,
     /// The scan positions, if they have changed.
     pub scans: Option<Bytes>,
+    /// The traces of the manifest that ends with this delta, once a reader has replayed it.
+    #[serde(skip)]
+    pub replayed: OnceLock<Option<Outlines>>,
 }
 
 impl Document for Delta {

@@ -61,7 +61,7 @@ pub struct Manifest {
     /// The earlier manifests that it was read on top of.
     #[serde(skip)]
     pub bases: Vec<Extent>,
-    /// The deltas and listings that it was read from, which a [`ManifestReader`] finds for as long as they live.
+    /// The deltas, listings and traces that it was made from, which a [`ManifestReader`] finds for as long as they live.
     #[serde(skip)]
     pub(crate) documents: Vec<Arc<dyn Any + Send + Sync>>,
 }

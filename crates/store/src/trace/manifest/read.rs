@@ -1,4 +1,6 @@
 //! Puts a manifest together from its deltas and listings, fetching only those that no manifest in memory was made from.
+//!
+//! A delta is applied once, however many manifests rest on it, and those share each trace that lies unchanged between them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -15,8 +17,45 @@ use crate::trace::run::{FETCHES_AT_ONCE, Run};
 use crate::{Bucket, Layout, Trace};
 
 type Listing = Vec<Arc<Run>>;
-/// Traces whose listings have yet to be read.
-type Unresolved = BTreeMap<TraceId, (Arc<Layout>, Vec<RunRef>)>;
+/// The traces that a chain of deltas makes.
+pub(super) type Outlines = BTreeMap<TraceId, Arc<Outline>>;
+
+/// A trace as its deltas give it. Its listings are read only if it is in the last manifest, as others may have been collected.
+pub(super) struct Outline {
+    layout: Arc<Layout>,
+    runs: Vec<RunRef>,
+    /// The trace itself, for as long as a manifest has it.
+    resolved: Mutex<Weak<Resolved>>,
+}
+
+/// A trace, with the listings that it was read from.
+struct Resolved {
+    trace: Arc<Trace>,
+    _listings: Vec<Arc<Listing>>,
+}
+
+impl Outline {
+    fn listings(&self) -> impl Iterator<Item = Extent> {
+        self.runs.iter().filter_map(|run| if let RunRef::Listed(listed) = run { Some(listed.listing) } else { None })
+    }
+
+    /// Finds its runs in `listings`, unless one isn't there.
+    fn resolve(&self, listings: &BTreeMap<Extent, Arc<Listing>>) -> Option<Arc<Resolved>> {
+        let resolve = |run: &RunRef| match run {
+            RunRef::Inline(run) => Some(run.clone()),
+            RunRef::Listed(listed) => {
+                let run = listings[&listed.listing].get(listed.index)?;
+                run.listed.get_or_init(|| (*listed, Arc::new(listed.listing.object)));
+                Some(run.clone())
+            }
+        };
+        let trace = Arc::new(Trace::new(self.layout.clone(), Option::from_iter(self.runs.iter().map(resolve))?));
+        let _listings = self.listings().map(|extent| listings[&extent].clone()).collect();
+        let resolved = Arc::new(Resolved { trace, _listings });
+        *self.resolved.lock() = Arc::downgrade(&resolved);
+        Some(resolved)
+    }
+}
 
 impl Document for Listing {
     const POSITIONAL_NAME: &str = "Listing";
@@ -38,30 +77,24 @@ enum Head {
 impl ManifestReader {
     pub async fn read(&self, bucket: &Bucket, extent: Extent) -> Result<Manifest> {
         let (chain, bases) = self.chain(bucket, extent).await?;
-        let (mut manifest, traces) =
+        let (mut manifest, outlines) =
             replay(&chain).ok_or_else(|| SqlState::CORRUPT.error("a manifest doesn't fit those that it rests on"))?;
-        let listing_of = |run: &RunRef| if let RunRef::Listed(listed) = run { Some(listed.listing) } else { None };
-        let wanted = BTreeSet::from_iter(traces.values().flat_map(|(_, runs)| runs).filter_map(listing_of));
-        let wanted = Vec::from_iter(wanted);
-        let listings = self.listings.get(bucket, wanted.clone()).await?;
-        let resolve = |run| match run {
-            RunRef::Inline(run) => Some(run),
-            RunRef::Listed(listed) => {
-                let run = listings[wanted.binary_search(&listed.listing).ok()?].get(listed.index)?;
-                run.listed.get_or_init(|| (listed, Arc::new(listed.listing.object)));
-                Some(run.clone())
-            }
-        };
-        for (TraceId(id, epoch), (layout, runs)) in traces {
-            let runs = Option::from_iter(runs.into_iter().map(resolve));
-            let runs = runs.ok_or_else(|| SqlState::CORRUPT.error("a manifest names a run that isn't there"))?;
+        let known = Vec::from_iter(outlines.values().map(|outline| outline.resolved.lock().upgrade()));
+        let unknown = outlines.values().zip(&known).filter(|(_, known)| known.is_none());
+        let wanted = BTreeSet::from_iter(unknown.flat_map(|(outline, _)| outline.listings()));
+        let listings = self.listings.get(bucket, wanted.iter().copied().collect()).await?;
+        let listings = BTreeMap::from_iter(wanted.into_iter().zip(listings));
+        for ((&TraceId(id, epoch), outline), known) in outlines.iter().zip(known) {
+            let resolved = known.or_else(|| outline.resolve(&listings));
+            let resolved =
+                resolved.ok_or_else(|| SqlState::CORRUPT.error("a manifest names a run that isn't there"))?;
             match epoch {
-                Some(epoch) => manifest.backlogs.entry(id).or_default().push((epoch, Trace::new(layout, runs))),
-                None => drop(manifest.traces.insert(id, Arc::new(Trace::new(layout, runs)))),
+                Some(epoch) => manifest.backlogs.entry(id).or_default().push((epoch, Trace::clone(&resolved.trace))),
+                None => drop(manifest.traces.insert(id, resolved.trace.clone())),
             }
+            manifest.documents.push(resolved);
         }
         chain.into_iter().for_each(|delta| manifest.documents.push(delta));
-        listings.into_iter().for_each(|listing| manifest.documents.push(listing));
         Ok(Manifest { bases, ..manifest })
     }
 
@@ -87,20 +120,14 @@ impl ManifestReader {
 }
 
 /// Applies a `chain` of deltas to an empty manifest, unless they don't fit each other. Its traces are returned apart.
-fn replay(chain: &[Arc<Delta>]) -> Option<(Manifest, Unresolved)> {
-    let (head, mut traces) = (chain.last()?, Unresolved::new());
+fn replay(chain: &[Arc<Delta>]) -> Option<(Manifest, &Outlines)> {
+    let (head, mut outlines) = (chain.last()?, None::<&Outlines>);
     let mut manifest = Manifest { merges: head.merges.clone(), ..Manifest::default() };
     for (depth, delta) in chain.iter().enumerate() {
         if delta.bases != head.bases[..depth] {
             return None;
         }
-        for (id, edit) in &delta.traces {
-            let (layout, runs) = traces.remove(id).unzip();
-            if let Some(edit) = edit {
-                let layout = edit.layout.map_or(layout, |index| delta.layouts.get(index).cloned())?;
-                traces.insert(*id, (layout, edit.runs.apply(runs.unwrap_or_default())?));
-            }
-        }
+        outlines = Some(delta.replayed.get_or_init(|| apply(delta, outlines.cloned().unwrap_or_default())).as_ref()?);
         for (id, edit) in &delta.histories {
             let old = manifest.histories.remove(id).unwrap_or_default();
             if let Some(edit) = edit {
@@ -109,7 +136,22 @@ fn replay(chain: &[Arc<Delta>]) -> Option<(Manifest, Unresolved)> {
         }
         manifest.scans = delta.scans.clone().unwrap_or(manifest.scans);
     }
-    Some((manifest, traces))
+    Some((manifest, outlines?))
+}
+
+/// The traces after a `delta`, unless that doesn't fit those before it.
+fn apply(delta: &Delta, mut outlines: Outlines) -> Option<Outlines> {
+    for (id, edit) in &delta.traces {
+        let Some(edit) = edit else {
+            outlines.remove(id);
+            continue;
+        };
+        let (layout, runs) = outlines.get(id).map(|old| (old.layout.clone(), old.runs.clone())).unzip();
+        let layout = edit.layout.map_or(layout, |index| delta.layouts.get(index).cloned())?;
+        let runs = edit.runs.apply(runs.unwrap_or_default())?;
+        outlines.insert(*id, Arc::new(Outline { layout, runs, resolved: Mutex::default() }));
+    }
+    Some(outlines)
 }
 
 /// The documents of one type that some manifest in memory keeps alive.
