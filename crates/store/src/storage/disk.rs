@@ -10,8 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +20,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::{ReadWriteFlags, preadv2};
 use seamline_core::{Extent, Generation, ObjectName};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
@@ -72,7 +72,7 @@ struct Object {
     spared: Spared,
 }
 
-/// While a copy of this is alive, sweeps keep its object.
+/// While a copy of this is alive, sweeps keep its object. One that is evicted for room gets another when it returns.
 pub(crate) type Spared = Arc<()>;
 
 impl DiskCache {
@@ -301,12 +301,13 @@ struct Read {
     first: usize,
     file: Arc<File>,
     extents: Vec<Extent>,
+    /// What has been read of each. They are never cleared first, which would write each byte twice.
     buffers: Vec<Vec<u8>>,
 }
 
 impl Read {
     fn new(first: usize, file: Arc<File>, extents: &[Extent]) -> Self {
-        let buffers = extents.iter().map(|extent| vec![0; extent.len as usize]).collect();
+        let buffers = extents.iter().map(|extent| Vec::with_capacity(extent.len as usize)).collect();
         Self { first, file, extents: extents.to_vec(), buffers }
     }
 
@@ -316,18 +317,33 @@ impl Read {
 
     /// Fills the buffers if that needs no wait for the device, and says whether it did.
     fn try_at_once(&mut self) -> bool {
-        self.fill(ReadWriteFlags::NOWAIT) == Ok(self.len() as usize)
+        self.fill(libc::RWF_NOWAIT) == self.len() as usize
     }
 
-    fn fill(&mut self, flags: ReadWriteFlags) -> rustix::io::Result<usize> {
-        let mut slices = Vec::from_iter(self.buffers.iter_mut().map(|buffer| IoSliceMut::new(buffer)));
-        preadv2(&self.file, &mut slices, self.extents[0].offset, flags)
+    /// Reads from the start, with the `flags` of preadv2(2), and returns how many bytes came. An error gives none.
+    fn fill(&mut self, flags: libc::c_int) -> usize {
+        let target = |(buffer, extent): (&mut Vec<u8>, &Extent)| libc::iovec {
+            iov_base: buffer.as_mut_ptr().cast(),
+            iov_len: extent.len as usize,
+        };
+        let targets = Vec::from_iter(self.buffers.iter_mut().zip(&self.extents).map(target));
+        let (file, offset) = (self.file.as_raw_fd(), self.extents[0].offset as libc::off_t);
+        // SAFETY: each target is a buffer of its own, with at least that capacity.
+        let read = unsafe { libc::preadv2(file, targets.as_ptr(), targets.len() as libc::c_int, offset, flags) };
+        let mut left = read.max(0) as usize;
+        for (buffer, target) in self.buffers.iter_mut().zip(targets) {
+            // SAFETY: the kernel has written the bytes that it reports, to one target after the other.
+            unsafe { buffer.set_len(target.iov_len.min(left)) };
+            left -= buffer.len();
+        }
+        read.max(0) as usize
     }
 
     /// Puts the buffers that pass their checksums in their places. One that a failed or short read has left unfilled doesn't.
     fn verify_into(self, found: &mut [Option<Bytes>]) {
         for ((place, extent), bytes) in found[self.first..].iter_mut().zip(self.extents).zip(self.buffers) {
-            *place = (crc32fast::hash(&bytes) == extent.checksum).then(|| bytes.into());
+            let is_sound = bytes.len() as u64 == extent.len && crc32fast::hash(&bytes) == extent.checksum;
+            *place = is_sound.then(|| bytes.into());
         }
     }
 }
@@ -337,7 +353,7 @@ fn read_together(mut reads: Vec<Read>) -> Vec<Read> {
     for read in &reads {
         let _ = fadvise(&read.file, read.extents[0].offset, NonZeroU64::new(read.len()), Advice::WillNeed);
     }
-    reads.iter_mut().for_each(|read| _ = read.fill(ReadWriteFlags::empty()));
+    reads.iter_mut().for_each(|read| _ = read.fill(0));
     reads
 }
 
@@ -358,6 +374,22 @@ mod tests {
             cache.make_room(name, 1);
         }
         cache.index.lock().objects.keys().map(|name| name.sequence).collect()
+    }
+
+    #[test]
+    fn a_read_writes_only_the_bytes_that_the_file_has_and_a_short_one_is_a_miss() {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&[7; 150], 0).unwrap();
+        let checksum = crc32fast::hash(&[7; 100]);
+        let extents = [0, 100, 200].map(|offset| Extent { object: name(0), offset, len: 100, checksum });
+        let mut read = Read::new(0, Arc::new(file), &extents);
+        let written = |read: &Read| Vec::from_iter(read.buffers.iter().map(Vec::len));
+        assert_eq!(written(&read), [0, 0, 0]);
+        assert!(!read.try_at_once());
+        assert_eq!((read.fill(0), written(&read)), (150, vec![100, 50, 0]));
+        let mut found = vec![None; 3];
+        read.verify_into(&mut found);
+        assert_eq!(found, [Some(Bytes::from(vec![7; 100])), None, None]);
     }
 
     #[test]
