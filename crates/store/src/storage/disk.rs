@@ -128,23 +128,34 @@ impl DiskCache {
 
     /// Keeps some bytes of an object, if there is room on the disk. The caller's thread doesn't wait for the device.
     pub async fn write(self: &Arc<Self>, name: ObjectName, offset: u64, bytes: Bytes) {
-        let this = self.clone();
-        off_thread(move || this.write_blocking(name, offset, &bytes)).await
+        self.write_together(name, vec![(offset, bytes)]).await
     }
 
-    fn write_blocking(&self, name: ObjectName, offset: u64, bytes: &[u8]) {
-        self.make_room(name, if self.folder.is_some() { bytes.len() as u64 } else { 0 });
+    /// The same for several `pieces` of an object, each with its offset. They share one call to the blocking pool and one
+    /// opening of the file, either of which costs more than writing a small segment.
+    pub async fn write_together(self: &Arc<Self>, name: ObjectName, pieces: Vec<(u64, Bytes)>) {
+        if !pieces.is_empty() {
+            let this = self.clone();
+            off_thread(move || this.write_blocking(name, &pieces)).await
+        }
+    }
+
+    fn write_blocking(&self, name: ObjectName, pieces: &[(u64, Bytes)]) {
+        let bytes = pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        self.make_room(name, if self.folder.is_some() { bytes } else { 0 });
         let Some(path) = self.path(name) else { return };
-        let _watched = self.watch.begin(Some((name, offset)));
+        let _watched = self.watch.begin(Some((name, pieces[0].0)));
         let file = File::options().create(true).write(true).truncate(false).open(&path);
-        let is_written = file.and_then(|file| file.write_all_at(bytes, offset)).is_ok();
+        let write =
+            |(offset, bytes): &&(u64, Bytes)| file.as_ref().is_ok_and(|it| it.write_all_at(bytes, *offset).is_ok());
+        let written = Vec::from_iter(pieces.iter().filter(write));
         // If the file had been deleted, the one that is open is another.
         let _closed = self.open.lock().remove(&name);
         if !self.index.lock().objects.contains_key(&name) {
             // It was evicted meanwhile, so nothing else would remove the file.
             let _ = fs::remove_file(path);
-        } else if is_written {
-            self.note(name, offset, bytes.len() as u64);
+        } else {
+            written.into_iter().for_each(|(offset, bytes)| self.note(name, *offset, bytes.len() as u64));
         }
     }
 
@@ -184,6 +195,12 @@ impl DiskCache {
     /// The size of all that it holds.
     pub fn used_bytes(&self) -> u64 {
         self.index.lock().bytes
+    }
+
+    /// How many times an object has been written to, opened or heated.
+    #[cfg(test)]
+    pub fn uses(&self) -> u64 {
+        self.index.lock().uses
     }
 
     /// Whether it has so little room that writes will soon evict something, if they don't already.

@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -97,14 +96,6 @@ impl Fetcher {
         answer
     }
 
-    /// Validates a fetched segment, writes it to the disk cache, and returns its parts.
-    async fn store(&self, segment: Stored, bytes: Result<Bytes>) -> Result<Vec<(Extent, Part)>> {
-        let bytes = bytes?;
-        let parts = segment.open(&bytes)?;
-        self.disk.write(segment.extent.object, segment.extent.offset, bytes).await;
-        Ok(parts)
-    }
-
     /// Puts a segment's parts into the memory cache if they are needed there, and returns those that are `wanted`.
     fn keep(&self, segment: Stored, parts: Vec<(Extent, Part)>, wanted: &BTreeSet<Extent>) -> Parts {
         if !wanted.is_empty() || !self.disk.is_noted(segment.extent) {
@@ -127,10 +118,14 @@ impl Pending {
         let _reserved = fetcher.budget.reserve(end.expect("a segment") - extents[0].offset).await;
         let sent = Instant::now();
         let fetched = fetcher.bucket.get_together(&extents).await?;
-        let (took, mut opened) = (sent.elapsed(), Vec::new());
+        let (took, mut opened, mut sound) = (sent.elapsed(), Vec::new(), Vec::new());
         for (segment, bytes) in segments.into_iter().zip(fetched) {
-            opened.push(fetcher.store(segment, bytes).await);
+            opened.push(
+                bytes.and_then(|bytes| segment.open(&bytes).inspect(|_| sound.push((segment.extent.offset, bytes)))),
+            );
+            tokio::task::coop::consume_budget().await;
         }
+        fetcher.disk.write_together(self.1.0, sound).await;
         turn.end(took);
         // No caller can join it from here on, as it would ask for parts too late.
         let segments = self.with_request(|request| std::mem::take(&mut request.segments));
@@ -177,6 +172,7 @@ mod tests {
         let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, &[]))).await;
         assert!(blocks.iter().all(Result::is_ok) && fetcher.requests.lock().is_empty());
         assert_eq!(began.elapsed().as_millis(), 100, "one request for each object");
+        assert_eq!(fetcher.disk.uses(), 20, "and one write to the disk cache");
 
         let began = tokio::time::Instant::now();
         let blocks = join_all(segments[..20].iter().map(|&segment| tight.fetch(segment, &[]))).await;

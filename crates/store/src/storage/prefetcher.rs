@@ -130,10 +130,14 @@ impl Prefetcher {
             let starts = segments.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.len)));
             let batch;
             (batch, segments) = segments.split_at(starts.take_while(|start| *start < COPY_BYTES).count());
+            let mut by_object = BTreeMap::<_, Vec<_>>::new();
             for (extent, bytes) in batch.iter().zip(ask_owner(owner.clone(), batch.to_vec()).await?) {
                 if let Some(bytes) = bytes.filter(|bytes| crc32fast::hash(bytes) == extent.checksum) {
-                    self.store.disk.write(extent.object, extent.offset, bytes).await;
+                    by_object.entry(extent.object).or_default().push((extent.offset, bytes));
                 }
+            }
+            for (object, pieces) in by_object {
+                self.store.disk.write_together(object, pieces).await;
             }
         }
         Ok(())
