@@ -20,6 +20,9 @@ const PURGE_DELAY: Duration = Duration::from_secs(1);
 /// The same while the process is far below its memory. A backfill's next stage then reuses what the last has freed, where the
 /// kernel would clear each page again.
 const AMPLE_PURGE_DELAY: Duration = Duration::from_secs(15);
+/// The least that the allocator gives back at once, in KiB, unless the process is far below its memory: the smallest of its pages.
+/// By default it waits for a whole huge page to be free. A few cached blocks in each would keep most of the heap resident.
+const MIN_PURGE_KIB: i64 = 64;
 /// By then freed memory has gone back, as the allocator keeps whole pages four times as long as parts of them.
 const PURGED_WITHIN: Duration = Duration::from_secs(5);
 /// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
@@ -115,6 +118,13 @@ fn set_purge_delay(delay: Duration) {
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, delay.as_millis() as _) };
 }
 
+/// Lets the allocator split huge pages to give freed memory back, or has it keep them whole.
+fn set_splits_huge_pages(splits: bool) {
+    let kib = if splits { MIN_PURGE_KIB } else { 0 };
+    // SAFETY: it only sets a number, which the allocator reads whenever it purges.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_purge_min_size, kib as _) };
+}
+
 /// Sets how long any kind of node keeps freed memory. Call it before any thread is started.
 pub fn set_default_purge_delay() {
     // SAFETY: no other thread is allocating yet.
@@ -168,6 +178,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
         let mut last_tight = None::<Instant>;
         while let Some(bytes) = held() {
             last_tight.take_if(|at| at.elapsed() > AMPLE_PURGE_DELAY);
+            set_splits_huge_pages(bytes > ample_bytes || last_tight.is_some());
             if bytes > ample_bytes && last_tight.replace(Instant::now()).is_none() {
                 // What was kept must go before the cache gives way to it.
                 SHORTAGES.fetch_add(1, Relaxed);
@@ -198,4 +209,35 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     })?;
     WATCH.get_or_init(|| Watch { statm, memory_bytes, watcher: watcher.thread().clone() });
     Ok(store)
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_store::Bucket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn what_is_freed_between_a_few_cached_blocks_goes_back_to_the_system() {
+        const BLOCK_BYTES: usize = 32 << 10;
+        let (folder, statm) = (tempfile::tempdir().unwrap(), File::open("/proc/self/statm").unwrap());
+        let store = Store::new(Bucket::open(folder.path().to_str().unwrap()).unwrap(), None).unwrap();
+        let _store = share_memory(1 << 30, store).unwrap();
+        let resident_mib = || resident_bytes(&statm).unwrap() >> 20;
+
+        let before_mib = resident_mib();
+        let blocks = Vec::from_iter((0..(400 << 20) / BLOCK_BYTES).map(|_| vec![1u8; BLOCK_BYTES]));
+        let watcher_has_looked = || {
+            // SAFETY: it only reads a number.
+            unsafe { libmimalloc_sys::mi_option_get(libmimalloc_sys::mi_option_purge_delay) == 1000 }
+        };
+        while !(SHORTAGES.load(Relaxed) > 0 && watcher_has_looked()) {
+            std::thread::sleep(WATCH_EVERY);
+        }
+        // One block of each huge page stays, and with it the quarter of that which is its page in the allocator.
+        let kept = Vec::from_iter(blocks.into_iter().step_by((2 << 20) / BLOCK_BYTES));
+        stop_keeping();
+        let grown_mib = resident_mib().saturating_sub(before_mib);
+        assert!(grown_mib < 200, "{} blocks keep {grown_mib} MiB resident", std::hint::black_box(kept).len());
+    }
 }
