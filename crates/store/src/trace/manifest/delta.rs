@@ -1,18 +1,18 @@
 //! The stored form of a manifest: how it differs from an earlier one, or from an empty one.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use seamline_core::{Epoch, Extent};
 use serde::{Deserialize, Serialize};
 
 use super::ArrangementId;
-use super::read::Outlines;
-use crate::Layout;
 use crate::format::Document;
 use crate::trace::history::{ChangelogSegment, History, Milestone};
 use crate::trace::run::{Listed, Merge, Run};
+use crate::{Layout, Trace};
 
 /// What turns the manifest of its last base into this one.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,6 +55,26 @@ pub(super) struct TraceEdit {
 pub(super) enum RunRef {
     Inline(Arc<Run>),
     Listed(Listed),
+}
+
+/// The runs that are too long to be spelt out in deltas.
+pub(super) type Listing = Vec<Arc<Run>>;
+
+/// The traces that a chain of deltas makes.
+pub(super) type Outlines = BTreeMap<TraceId, Arc<Outline>>;
+
+/// A trace as its deltas give it. Its listings are read only if it is in the last manifest, as others may have been collected.
+pub(super) struct Outline {
+    pub layout: Arc<Layout>,
+    pub runs: Vec<RunRef>,
+    /// The trace itself, for as long as a manifest has it.
+    pub resolved: Mutex<Weak<Resolved>>,
+}
+
+/// A trace, with the listings that it was read from.
+pub(super) struct Resolved {
+    pub trace: Arc<Trace>,
+    pub _listings: Vec<Arc<Listing>>,
 }
 
 /// What turns one [`History`] into another.

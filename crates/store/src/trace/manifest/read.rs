@@ -10,29 +10,11 @@ use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
 
 use super::Manifest;
-use super::delta::{Delta, RunRef, TraceId};
+use super::delta::{Delta, Listing, Outline, Outlines, Resolved, RunRef, TraceId};
 use super::format_24::Abridged;
 use crate::format::{self, Document};
-use crate::trace::run::{FETCHES_AT_ONCE, Run};
-use crate::{Bucket, Layout, Trace};
-
-type Listing = Vec<Arc<Run>>;
-/// The traces that a chain of deltas makes.
-pub(super) type Outlines = BTreeMap<TraceId, Arc<Outline>>;
-
-/// A trace as its deltas give it. Its listings are read only if it is in the last manifest, as others may have been collected.
-pub(super) struct Outline {
-    layout: Arc<Layout>,
-    runs: Vec<RunRef>,
-    /// The trace itself, for as long as a manifest has it.
-    resolved: Mutex<Weak<Resolved>>,
-}
-
-/// A trace, with the listings that it was read from.
-struct Resolved {
-    trace: Arc<Trace>,
-    _listings: Vec<Arc<Listing>>,
-}
+use crate::trace::run::FETCHES_AT_ONCE;
+use crate::{Bucket, Trace};
 
 impl Outline {
     fn listings(&self) -> impl Iterator<Item = Extent> {
