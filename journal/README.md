@@ -22,8 +22,10 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
+| [rewritten-state](rewritten-state.md) | state that was rewritten without shrinking |
 | [join-state](join-state.md) | group joins, broadcast range joins, and a cheaper guard against overflow |
 | [join-rewrites](join-rewrites.md) | grouping before joins, runtime filters, shared rescans; TPC-DS and TPC-H beside DuckDB |
+| [early-work](early-work.md) | doing work before a join, and only once |
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
 | [explain](explain.md) | what a view will cost, before it is built |
@@ -42,6 +44,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [margins](margins.md) | why shedding fed itself, and a deadline in reserve |
 | [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
+| [stored-shipments](stored-shipments.md) | senders store a backfill's output, and send pointers |
 | [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [shadows](shadows.md) | building a view again, unseen, when that beats catching up or its plan is outgrown |
@@ -90,12 +93,14 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [row-sizes](row-sizes.md) | rows that take more than they seem to: defaults, old rows under a write, one huge row of a view |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [cache-costs](cache-costs.md) | why the paged layout halved capacity, and the cures; ten times the memory; empty caches |
+| [cache-share](cache-share.md) | why the cache got so little of a worker's memory |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [threads](threads.md) | one table and one flow on all of a worker's threads |
 | [many-views](many-views.md) | lookups that views share; an hour with 900 views; the cost of 30 to 3,000 |
 | [fused-flows](fused-flows.md) | one operator for the views that read the same rows; small groups; cut-offs |
 | [pending-totals](pending-totals.md) | views of sums whose rows are computed by reads |
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
+| [following-changes](following-changes.md) | second homes that follow only what a commit has changed |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |

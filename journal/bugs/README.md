@@ -263,6 +263,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A transaction got other errors and rows from a trailing view than the view has](errors-of-a-trailing-view.md)
 - [A transaction read other rows of a trailing view than the view has](ties-of-a-trailing-view.md)
 - [A transaction that read any but the first table of a slot starved](pause-saw-one-table-of-a-slot.md)
+- [A truncated view's state was rewritten at nearly every commit](truncated-state-rewritten.md)
 - [A user who may create could fill the catalog](one-role-filled-the-catalog.md)
 - [A user with only `INSERT` could overwrite any row](insert-right-replaced-rows.md)
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
@@ -480,6 +481,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The ledger refused reads that fitted](ledger-charged-too-much.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
 - [The mark of a known issue excused any failure](known-issues-excused-anything.md)
+- [The oldest new view waited for a step of its own that had no priority](urgent-view-waited-for-its-own-turn.md)
 - [The parser read some of PostgreSQL's syntax as something else](misread-syntax.md)
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
