@@ -12,8 +12,7 @@ use seamline_core::{Barrier, Epoch, RelationId};
 use crate::Tuning;
 use crate::backfill::Lags;
 use crate::exchange::Piece;
-use crate::runtime::shipment::Shipment;
-use crate::runtime::view::View;
+use crate::runtime::view::{Shipment, View};
 
 type Views = BTreeMap<RelationId, View>;
 

@@ -20,35 +20,20 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{Barrier, Epoch, RelationId, Result, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bulk, Class, DeliveredLayer, Layout, RunWriter, State, Trace};
+use seamline_store::{ArrangementId, Block, Bulk, Class, DeliveredLayer, Layout, RunWriter, State};
 
 use super::Dataflow;
 use super::output_queues::OutputQueues;
 use super::scheduler::Scheduler;
-use super::view::{Build, Reached, View};
+use super::view::{Build, Layers, Shipment, View};
 use crate::exchange::{Arrived, Delivery, Piece};
 use crate::host::budget::EpochBudget;
 use crate::host::run_on;
 use crate::{Host, Tuning, shard};
 
 type Views = BTreeMap<RelationId, View>;
-
-/// Layers in the bucket by their views, each with its receiver.
-type Layers = BTreeMap<RelationId, Vec<(WorkerIndex, ArrangementId, Trace)>>;
-
-/// See the [module](self).
-pub(crate) struct Shipment {
-    /// The last epoch before it was made.
-    pub made_after: Epoch,
-    pub reached: Reached,
-    /// The rows that are to travel in the frames.
-    pieces: Vec<Piece>,
-    /// While the others are being stored: their bytes, and the task, which it may share with other views' shipments.
-    storing: Option<(u64, Shared<BoxFuture<'static, Result<Arc<Layers>>>>)>,
-    stored: Vec<(WorkerIndex, ArrangementId, Trace)>,
-}
 
 /// One receiver's rows of one arrangement, which are to become a layer.
 struct Share {
@@ -64,18 +49,6 @@ pub(super) struct Delivered {
     /// The tasks that add up the rows which came in the frames.
     merges: Vec<BoxFuture<'static, Result<(ArrangementId, Vec<Block>)>>>,
     layers: BTreeMap<ArrangementId, Vec<DeliveredLayer>>,
-}
-
-impl Shipment {
-    /// Whether it can't be delivered yet.
-    pub fn is_storing(&self) -> bool {
-        self.storing.is_some()
-    }
-
-    /// The bytes of its rows that are in memory.
-    pub fn bytes(&self) -> u64 {
-        self.pieces.iter().map(Piece::bytes).chain(self.storing.as_ref().map(|(bytes, _)| *bytes)).sum()
-    }
 }
 
 /// Takes the results of the steps that have finished, and of the shipments that have been stored. It is ready if there were any.

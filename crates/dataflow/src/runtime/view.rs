@@ -14,10 +14,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Placement;
-use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId};
-use seamline_store::{ArrangementId, State};
+use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId, Result, WorkerIndex};
+use seamline_store::{ArrangementId, State, Trace};
 
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
@@ -27,7 +28,6 @@ use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget};
 use crate::host::run_on;
 use crate::operator::Pipeline;
-use crate::runtime::shipment::Shipment;
 use crate::{Host, shard};
 
 pub(crate) struct View {
@@ -84,6 +84,33 @@ pub(crate) struct Pass {
     pub through: Epoch,
     /// The processor time of the steps that have finished since it began.
     pub time: Duration,
+}
+
+/// Layers in the bucket by their views, each with its receiver.
+pub(crate) type Layers = BTreeMap<RelationId, Vec<(WorkerIndex, ArrangementId, Trace)>>;
+
+/// Some steps' output, [on its way](super::shipment) to its owners.
+pub(crate) struct Shipment {
+    /// The last epoch before it was made.
+    pub made_after: Epoch,
+    pub reached: Reached,
+    /// The rows that are to travel in the frames.
+    pub pieces: Vec<Piece>,
+    /// While the others are being stored: their bytes, and the task, which it may share with other views' shipments.
+    pub storing: Option<(u64, Shared<BoxFuture<'static, Result<Arc<Layers>>>>)>,
+    pub stored: Vec<(WorkerIndex, ArrangementId, Trace)>,
+}
+
+impl Shipment {
+    /// Whether it can't be delivered yet.
+    pub fn is_storing(&self) -> bool {
+        self.storing.is_some()
+    }
+
+    /// The bytes of its rows that are in memory.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(Piece::bytes).chain(self.storing.as_ref().map(|(bytes, _)| *bytes)).sum()
+    }
 }
 
 /// How far a view's steps had come when their output was shipped.
