@@ -86,21 +86,10 @@ pub(crate) struct Pass {
     pub time: Duration,
 }
 
-/// How far a view's steps had come when their output was shipped.
-pub(crate) struct Reached {
-    /// Those of the flows that had finished any steps, by their indices.
-    positions: Vec<(usize, ScanPositions)>,
-    /// Whether the output may be that of a scan.
-    pub has_scanned: bool,
-    /// The stage, if it had nothing left to scan.
-    scanned_stage: Option<u32>,
-    was_caught_up: bool,
-}
-
 /// Layers in the bucket by their views, each with its receiver.
 pub(crate) type Layers = BTreeMap<RelationId, Vec<(WorkerIndex, ArrangementId, Trace)>>;
 
-/// Output of one view's steps that is [on its way](super::shipment) to its keys' owners.
+/// Some steps' output, [on its way](super::shipment) to its owners.
 pub(crate) struct Shipment {
     /// The last epoch before it was made.
     pub made_after: Epoch,
@@ -122,6 +111,17 @@ impl Shipment {
     pub fn bytes(&self) -> u64 {
         self.pieces.iter().map(Piece::bytes).chain(self.storing.as_ref().map(|(bytes, _)| *bytes)).sum()
     }
+}
+
+/// How far a view's steps had come when their output was shipped.
+pub(crate) struct Reached {
+    /// Those of the flows that had finished any steps, by their indices.
+    positions: Vec<(usize, ScanPositions)>,
+    /// Whether the output may be that of a scan.
+    pub has_scanned: bool,
+    /// The stage, if it had nothing left to scan.
+    scanned_stage: Option<u32>,
+    was_caught_up: bool,
 }
 
 impl Build {
