@@ -166,6 +166,12 @@ impl Tuning {
         (self.sizes.flush_bytes / 16 / workers as u64).max(4 * self.min_layer_bytes())
     }
 
+    /// The same for output that is only of catching up: a flush's worth from all senders together. Each stage would read stored
+    /// output back from the bucket before the next could go on, so behind a slow one a view would never come close.
+    pub(crate) fn catch_up_frame_bytes(&self, workers: usize) -> u64 {
+        (self.sizes.flush_bytes / workers as u64).max(self.frame_bytes(workers))
+    }
+
     /// The least of a backfill's output that is stored for one receiver, in bytes. Less costs more as a run than as part of a frame.
     pub(crate) fn min_layer_bytes(&self) -> u64 {
         (self.sizes.flush_bytes / 2048).min(16 << 10)

@@ -64,7 +64,9 @@ impl OutputQueues {
         let mut frame_bytes = 0;
         for (bytes, id) in by_widest {
             frame_bytes += bytes;
-            queues.large.extend((frame_bytes > tuning.frame_bytes(workers)).then_some(id));
+            let is_catching_up = views[&id].build.as_ref().is_some_and(|build| build.has_shipped_its_scan());
+            let limit = if is_catching_up { Tuning::catch_up_frame_bytes } else { Tuning::frame_bytes };
+            queues.large.extend((frame_bytes > limit(&tuning, workers)).then_some(id));
         }
         queues
     }

@@ -11,7 +11,7 @@
 //! sender waits for a receiver, and no epoch or commit for a backfill's bytes.
 //!
 //! Rows that are too few to be worth storing travel in the frames themselves, up to [`Tuning::frame_bytes`] for each pair of
-//! workers and epoch. So a small view, or a catch-up, waits for no upload.
+//! workers and epoch, or more once the scan has ended. So a small view, or a catch-up, waits for no upload.
 //!
 //! Until output is shipped it waits in the [`OutputQueues`], which are all the flow control between steps and the bucket.
 
@@ -129,7 +129,7 @@ impl Dataflow {
         joining.for_each(Build::abandon_steps);
         self.ship(Some(barrier));
 
-        let (workers, max_bytes) = (self.exchange.workers, self.host.tuning.frame_bytes(self.exchange.workers));
+        let (workers, tuning) = (self.exchange.workers, self.host.tuning);
         let (mut outgoing, mut sent_bytes) = (Vec::from_iter((0..workers).map(|_| Vec::new())), vec![0; workers]);
         let next = |id: RelationId, view: &View| {
             let shipment = view.build.as_ref()?.shipments.front().filter(|it| !it.is_storing())?;
@@ -141,6 +141,9 @@ impl Dataflow {
             let view = self.views.get_mut(&id).expect("a view with a shipment");
             let build = view.build.as_mut().expect("it is unfinished");
             let added = Piece::bytes_by_owner(&build.shipments[0].pieces);
+            let limit =
+                if build.shipments[0].reached.has_scanned { Tuning::frame_bytes } else { Tuning::catch_up_frame_bytes };
+            let max_bytes = limit(&tuning, workers);
             if added.iter().any(|(&to, bytes)| sent_bytes[to] > 0 && sent_bytes[to] + bytes > max_bytes) {
                 continue;
             }

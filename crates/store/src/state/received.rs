@@ -42,7 +42,7 @@ pub struct DeliveredLayer {
 pub(super) struct Received {
     /// Those that are yet to be fetched, each with the epoch that brought it.
     unfetched: BTreeMap<Layer, Epoch>,
-    /// The task that fetches the latest of them, after all earlier ones.
+    /// The task that fetches the latest of them. It ends after all earlier ones.
     fetching: Option<BoxFuture<'static, Result<()>>>,
     /// Those of scans, until they are merged or their view is finished.
     scanned: BTreeSet<Layer>,
@@ -101,9 +101,9 @@ impl State {
             let (store, stored) = (objects.store.in_background(), self.shared.stored.clone());
             let (earlier, all, arrangement) = (fetching.take(), all.clone(), Arc::downgrade(&arrangement));
             *fetching = Some(self.shared.background.run(async move {
-                OptionFuture::from(earlier).await;
                 // Any error is left for a reader to meet.
                 let _ = all.prefetch(&store, &Key::everything(), all.stored_rows() as usize).await;
+                OptionFuture::from(earlier).await;
                 if let Some(arrangement) = arrangement.upgrade() {
                     arrangement.runs.lock().received.unfetched.retain(|_, brought_by| *brought_by > epoch);
                 }
