@@ -116,6 +116,50 @@ def test_a_key_is_still_looked_up_through_a_view(cluster, view):
     assert "look up 1 key in loads" in str(plan)
 
 
+#: The second load's `secret` is no number.
+NUMBERS = {
+    "join": "SELECT id, tenant, secret, secret::int AS x FROM loads JOIN ana.own USING (id)",
+    "where on a view": "SELECT id, tenant, secret, secret::int AS x FROM named WHERE id > 0",
+    "join of a view that casts": "SELECT t.* FROM (SELECT id, tenant, secret, secret::int AS x FROM loads) t"
+    " JOIN ana.own o ON o.id = t.id",
+}
+
+
+@pytest.mark.parametrize("view", NUMBERS)
+def test_a_readers_test_still_keeps_rows_from_the_views_own_cast(cluster, view):
+    cluster.sql(f"CREATE VIEW numbers AS {NUMBERS[view]}")
+    for test in "secret ~ '^[0-9]+$'", "trim(secret) = '1'", "abs(id) = 1":
+        read = f"SELECT sum(x) FROM numbers WHERE {test}"
+        assert cluster.value(read) == 1
+        cluster.sql("DROP MATERIALIZED VIEW IF EXISTS m", f"CREATE MATERIALIZED VIEW m AS {read}")
+        assert cluster.value("SELECT * FROM m") == 1
+
+
+@pytest.mark.parametrize("view", NUMBERS)
+def test_a_cast_beneath_a_view_quotes_no_row_that_its_where_hides(cluster, view):
+    cluster.sql(f"CREATE VIEW numbers AS {NUMBERS[view]}")
+    ana = share(cluster, "SELECT x FROM numbers WHERE upper(tenant) = 'ANA'")
+    assert answer(ana, "SELECT * FROM v") == [(b"1",)]
+
+
+@pytest.mark.parametrize("restriction", ["JOIN acl USING (tenant)", "WHERE tenant IN (SELECT tenant FROM acl)"])
+def test_a_cast_beneath_a_view_quotes_no_row_that_its_join_hides(cluster, restriction):
+    cluster.sql("CREATE VIEW numbers AS SELECT tenant, secret::int AS x FROM loads")
+    ana = share(cluster, f"SELECT x FROM numbers {restriction}")
+    assert "rate-for-acme" not in str(answer(ana, "SELECT * FROM v"))
+
+
+def test_a_test_of_one_table_still_spares_a_views_join_its_other_rows(cluster):
+    cluster.sql(
+        "CREATE TABLE trips (id int PRIMARY KEY, lane int, code text)",
+        "INSERT INTO trips SELECT n, n % 2, n::text FROM generate_series(1, 200000) n",
+        "CREATE VIEW pairs AS SELECT a.code, b.id FROM trips a JOIN trips b USING (lane)",
+    )
+    # One trip has 100,000 pairs, and all have twenty billion.
+    count = "SELECT count(*) FROM pairs WHERE trim(code) = '7'"
+    assert cluster.sql("SET statement_timeout = '20s'", count) == [(100_000,)]
+
+
 def test_explain_counts_no_hidden_rows(cluster):
     ana = share(cluster, VIEWS["join"])
     create = "CREATE MATERIALIZED VIEW ana.m AS SELECT id FROM v WHERE secret LIKE 'rate%' AND secret::int > 0"
@@ -178,3 +222,16 @@ def test_an_upgrade_plans_again_what_could_fail_on_hidden_rows(launch, monkeypat
     until(lambda: patiently(cluster.value, unfinished) == 0, "all views are built")
     ana = team.log_in(cluster, "ana")
     assert [answer(ana, f"SELECT * FROM ana.m{n}") for n in range(len(names))] == [[(b"1",)]] * len(names)
+
+
+def test_a_view_whose_test_guards_a_plain_views_cast_is_readable_after_the_upgrade(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    with release_of_format_30():
+        cluster = team.set_up(launch(workers=1), team.TABLES, TABLES, f"CREATE VIEW numbers AS {NUMBERS['join']}")
+    cluster.sql("CREATE MATERIALIZED VIEW m AS SELECT sum(x) FROM numbers WHERE secret ~ '^[0-9]+$'")
+    assert cluster.value("SELECT * FROM m") == 1
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    cluster.await_ready("m")
+    assert cluster.value("SELECT * FROM m") == 1

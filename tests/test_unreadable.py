@@ -1,6 +1,7 @@
 """What can't be read shows so everywhere, and its error names the row only to those who may read that."""
 
 import json
+import time
 
 import psycopg
 import pytest
@@ -124,6 +125,18 @@ def test_a_read_names_the_view_and_the_row(cluster):
         message = failure.value.diag.message_primary
         assert failure.value.sqlstate == sqlstate and 'in materialized view "v"' in message and row in message, query
         cluster.sql("DROP MATERIALIZED VIEW v")
+
+
+@pytest.mark.timed
+def test_the_search_for_the_row_keeps_to_the_statement_timeout(cluster):
+    cluster.sql(RATES[0], "INSERT INTO t SELECT n, 1, 10 FROM generate_series(5000, 1500000) n")
+    rank = "rank() OVER (PARTITION BY id / 10 ORDER BY md5(md5(md5(id::text))))"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id, 1 / (miles * {rank}) FROM t", BAD_ROW)
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = 100")
+        start = time.monotonic()
+        assert outcome(connection, "SELECT * FROM v WHERE id = 1").sqlstate in ("22012", "57014")
+        assert time.monotonic() - start < 1
 
 
 def test_a_views_error_quotes_a_row_only_to_those_who_may_read_its_table(mock, launch, monkeypatch):
