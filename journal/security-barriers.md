@@ -18,7 +18,24 @@ already keep what can fail behind the tests that guard it. DataFusion is told th
 **No fence for a filter on a scan.** `SELECT * FROM t WHERE tenant = 'a'` is the commonest view. A reader's test joins that filter, after the view's own, and sees only the rows that
 pass them. So it still runs where the rows are stored.
 
-**Cost.** A test that can fail, such as `a + b > 5`, runs after a view's joins. A materialized view then stores the rows that it would have dropped before them. To avoid that, put the test in the plain view.
+**What failed: holding back every test that can fail.** The planner takes nearly any function for one that can, even `trim` and `~`. So `WHERE raw ~ '^[0-9]+$'` no longer guarded
+a view's `raw::int`, and the upgrade rebuilt healthy materialized views into unreadable ones. A view's `WHERE upper(tenant) = 'ANA'` no longer guarded the cast of a view beneath it, which
+then quoted a hidden row. And such tests ran after the joins: a read of a many-to-many self-join took 34 s in place of 0.115 s (debug builds).
+
+| option | verdict |
+| --- | --- |
+| Put the fence beneath the view's top projection | A cast may be beneath the join, and the join still gets all rows. |
+| Know more functions not to fail | It helps, but leaves casts and arithmetic. |
+| **Also push down a copy that can't fail** | Chosen. It passes the rows on which the test is true or fails. The test stays above, and raises its error only for a shown row. |
+
+What an `OR` implies without its fallible parts crosses too, for key lookups. The fence of `MATERIALIZED` lets no copy through, as it is there to keep rows from a test that fails on many of them.
+
+**Cost.** Such a test is computed twice for the rows that pass. The copy finds failing rows by halving a batch, which is slow where many fail. An equality that can fail is no key of a join inside the view:
+a key that is NULL on failure would drop a shown row in silence.
+
+**What failed: trusting a view's own expressions.** A staging view's cast runs before the join that restricts its rows, and quoted a hidden one. Computing every fallible column after all joins would
+change the plans and the state of most views. Instead, the session drops the values from the errors of a statement that scans what its user may not read. It can't tell a shown row's error from a
+hidden one's, so both lose them. That the view's own expression fails on some row can still be learned.
 
 **`EXPLAIN`.** Its estimates ran the reader's tests on samples, and so counted hidden rows that match a `LIKE`. They are left out for a reader who may not read the table.
 The order of joins, timing and the sizes of state still depend on hidden rows.

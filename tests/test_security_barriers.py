@@ -106,6 +106,9 @@ def test_no_other_statement_fails_on_a_hidden_row(cluster):
 def test_a_row_that_is_shown_still_fails(cluster):
     ana = share(cluster, VIEWS["join"])
     cluster.sql("UPDATE loads SET secret = 'mine' WHERE id = 1")
+    failure = outcome(ana, READS[0])
+    assert failure.sqlstate == "22P02" and "mine" not in failure.message
+    cluster.sql("GRANT SELECT ON loads, acl TO ana")
     with refused("22P02", "mine"):
         ana.execute(READS[0])
 
@@ -147,6 +150,31 @@ def test_a_cast_beneath_a_view_quotes_no_row_that_its_join_hides(cluster, restri
     cluster.sql("CREATE VIEW numbers AS SELECT tenant, secret::int AS x FROM loads")
     ana = share(cluster, f"SELECT x FROM numbers {restriction}")
     assert "rate-for-acme" not in str(answer(ana, "SELECT * FROM v"))
+
+
+def test_no_kind_of_statement_quotes_a_row_that_a_views_own_cast_fails_on(cluster):
+    cluster.sql("CREATE VIEW numbers AS SELECT id, tenant, secret::int AS x FROM loads")
+    ana = share(cluster, "SELECT id, x FROM numbers JOIN acl USING (tenant)")
+    for statement in [
+        "INSERT INTO ana.own SELECT id + 10, x FROM v",
+        "INSERT INTO ana.own SELECT id + 10, x FROM v RETURNING x",
+        "UPDATE ana.own o SET x = v.x FROM v WHERE v.id = o.id",
+        "DELETE FROM ana.own WHERE x IN (SELECT x FROM v)",
+        "CREATE TABLE ana.kept AS SELECT * FROM v",
+        "BEGIN; DECLARE c CURSOR FOR SELECT * FROM v; SELECT 1; FETCH ALL c",
+    ]:
+        failure = outcome(ana, statement)
+        assert failure.sqlstate == "22P02" and "rate-for-acme" not in failure.message, statement
+    ana.execute("ROLLBACK")
+    with refused("22P02", "mine"):
+        ana.execute("SELECT ('mine' || x)::int FROM ana.own")
+
+
+def test_keys_are_still_looked_up_under_an_or(cluster):
+    read = "SELECT * FROM v WHERE id = 1 AND secret::int > 0 OR id = 2 AND secret::int < 0"
+    ana = share(cluster, VIEWS["join"])
+    assert "look up 2 keys in loads" in str(ana.execute(f"EXPLAIN {read}").fetchall())
+    assert answer(ana, read) == [(b"1", b"1", b"1")]
 
 
 def test_a_test_of_one_table_still_spares_a_views_join_its_other_rows(cluster):

@@ -27,12 +27,31 @@ const CONDITIONS: [(&str, &str); 14] = [
     ("54000", "value too large"),
 ];
 
+fn condition(state: SqlState) -> &'static str {
+    CONDITIONS.iter().find(|it| it.0 == state.as_str()).map_or("invalid value", |it| it.1)
+}
+
+impl Error {
+    /// The same error of a statement that scans rows which its user may not read, with no value if a row may have raised it.
+    ///
+    /// A view's own expression may fail on a row that a later join drops. A constraint is violated only by rows that the statement
+    /// writes, so that error is left as it is, like those that no expression raises.
+    pub fn without_values(self) -> Self {
+        let is_of_expression = self.is_of_a_row() && matches!(&self.state.as_str()[..2], "0A" | "21" | "22");
+        if !is_of_expression || self.withheld.is_some() {
+            return self;
+        }
+        let reason =
+            "The value is shown only to those who may read all tables beneath the views that this statement reads";
+        self.state.error(format!("{}. {reason}", condition(self.state)))
+    }
+}
+
 impl Catalog {
     /// The error for reads of a materialized `view`, whose query has raised this `error` on some row.
     pub fn failure_of_view(&self, view: RelationId, error: Error) -> Error {
         let Some(relation) = self.get(view).filter(|_| error.withheld.is_none()) else { return error };
-        let (code, place) = (error.state.as_str(), format!("in materialized view \"{}\"", relation.name));
-        let condition = CONDITIONS.iter().find(|it| it.0 == code).map_or("invalid value", |it| it.1);
+        let (condition, place) = (condition(error.state), format!("in materialized view \"{}\"", relation.name));
         let public = format!("{condition} {place}. A read of it names the row, to those who may read its upstream");
         let withheld = Withheld { relation: view, message: format!("{} {place}", error.message) };
         Error { withheld: Some(withheld.into()), ..error.state.error(public) }

@@ -38,7 +38,7 @@ impl Session {
             }
             Control::Fetch { ref cursor, count, ref timeout } => {
                 let permit = self.cursors.permit(cursor)?;
-                interrupt.guard(self.confirm(permit.as_ref())).await?;
+                self.resume(permit.as_ref(), interrupt).await?;
                 self.permit = permit;
                 return self.cursors.fetch(cursor, count, timeout.as_deref()).map(Response::Rows);
             }

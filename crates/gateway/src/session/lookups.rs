@@ -26,8 +26,8 @@ pub struct PlanCache {
     catalog: Weak<Catalog>,
     /// While this holds them, any change to the session's is made to a copy.
     settings: Option<Arc<Settings>>,
-    /// By a query's text and its parameters' types. Each has the rights that it takes.
-    plans: HashMap<Key, (Cached, Arc<Binding>)>,
+    /// By a query's text and its parameters' types. Each has the rights that it takes, and [`Permit::scans_hidden_rows`].
+    plans: HashMap<Key, (Cached, Arc<Binding>, bool)>,
 }
 
 #[derive(Clone)]
@@ -69,10 +69,10 @@ impl Session {
             let plans = &mut self.plans.plans;
             if plans.len() >= MAX_PLANS && !plans.contains_key(&key) {
                 // Texts with literals come once each, and are the first to go.
-                let has_unrepeated = plans.values().any(|(it, _)| matches!(it, Cached::Seen));
-                plans.retain(|_, (it, _)| has_unrepeated && !matches!(it, Cached::Seen));
+                let has_unrepeated = plans.values().any(|(it, ..)| matches!(it, Cached::Seen));
+                plans.retain(|_, (it, ..)| has_unrepeated && !matches!(it, Cached::Seen));
             }
-            plans.entry(key).or_insert((Cached::Seen, permit.binding.clone()));
+            plans.entry(key).or_insert((Cached::Seen, permit.binding.clone(), permit.scans_hidden_rows));
         }
         Ok(rows)
     }
@@ -83,7 +83,8 @@ impl Session {
             && !self.transaction().reads_one_epoch()
             && !self.is_in_isolated_string();
         let Some(key) = key(parsed, parameters).filter(|_| reads_latest) else { return Ok(None) };
-        let Some((mut cached @ (Cached::Seen | Cached::Generic(_)), binding)) = self.plans.plans.get(&key).cloned()
+        let Some((mut cached @ (Cached::Seen | Cached::Generic(_)), binding, scans_hidden_rows)) =
+            self.plans.plans.get(&key).cloned()
         else {
             return Ok(None);
         };
@@ -98,12 +99,13 @@ impl Session {
             cached = out_of_line(|| compute_nearby(true, planning))
                 .await?
                 .map_or(Cached::Custom, |it| Cached::Generic(it.into()));
-            self.plans.plans.insert(key, (cached.clone(), binding.clone()));
+            self.plans.plans.insert(key, (cached.clone(), binding.clone(), scans_hidden_rows));
         }
         let Cached::Generic(plan) = cached else { return Ok(None) };
+        self.withholds_values = scans_hidden_rows;
         let Some(rows) = plan.run(&*snapshot, parameters).await? else { return Ok(None) };
         COUNTERS.statements.inc();
-        self.permit = Some(Permit { binding, catalog: snapshot.catalog().clone() });
+        self.permit = Some(Permit { binding, catalog: snapshot.catalog().clone(), scans_hidden_rows });
         (self.recent, self.transaction().has_statements) = (None, true);
         self.transaction().now(&*snapshot);
         Rows::whole(plan.fields().to_vec(), rows).map(Some)

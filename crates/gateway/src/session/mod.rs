@@ -135,6 +135,10 @@ pub struct Session {
     plans: PlanCache,
     /// See [`Self::take_permit`].
     permit: Option<Permit>,
+    /// Whether the running statement's errors may come from rows that its user may not read.
+    withholds_values: bool,
+    /// That of the latest statement. It also stops the search for the row that has failed that statement.
+    interrupt: Interrupt,
     temporary: TemporarySchema,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
@@ -169,6 +173,8 @@ impl Session {
             cursors: Cursors::default(),
             plans: PlanCache::default(),
             permit: None,
+            withholds_values: false,
+            interrupt: Interrupt::default(),
             recent: None,
             is_last: false,
         }
@@ -262,7 +268,7 @@ impl Session {
         is_last: bool,
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        (self.is_last, self.permit) = (is_last, None);
+        (self.is_last, self.permit, self.interrupt) = (is_last, None, interrupt.clone());
         self.admit(parsed)?;
         let found = interrupt.guard(std::pin::pin!(self.look_up_again(parsed, &parameters))).await?;
         match found {
@@ -588,7 +594,7 @@ impl Session {
     /// Ends a request, after [`Self::commit_request`] or [`Self::fail`].
     pub fn end_request(&mut self) {
         self.cursors.end_request();
-        self.permit = None;
+        (self.permit, self.withholds_values) = (None, false);
         self.registration.note_change(false);
         if self.block() == Block::Outside {
             self.commit();
@@ -666,6 +672,7 @@ impl Session {
     }
 
     fn admit(&mut self, parsed: &Parsed) -> Result<()> {
+        self.withholds_values = false;
         let ends_block = matches!(parsed.control(), Some(Control::Commit | Control::Rollback | Control::RollbackTo(_)));
         if !ends_block {
             self.check_not_failed()?;

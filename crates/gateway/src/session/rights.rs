@@ -11,13 +11,15 @@ use seamline_core::{Catalog, Error, Result, SqlState};
 use seamline_sql::Statement;
 
 use super::settings::Settings;
-use super::{Planned, Session};
+use super::{Interrupt, Planned, Session};
 
 /// The rights that a statement took, and the committed catalog that it read. Its rows are handed over only while those hold.
 #[derive(Clone)]
 pub struct Permit {
     pub(super) binding: Arc<Binding>,
     pub(super) catalog: Arc<Catalog>,
+    /// Whether it scans, through a view, a relation that its user may not read.
+    pub(super) scans_hidden_rows: bool,
 }
 
 impl Session {
@@ -39,14 +41,21 @@ impl Session {
         self.permit.take()
     }
 
+    /// Goes on with the statement of a cursor or a portal, if its `permit` can be [confirmed](Self::confirm).
+    pub async fn resume(&mut self, permit: Option<&Permit>, interrupt: &Interrupt) -> Result<()> {
+        self.withholds_values = permit.is_some_and(|it| it.scans_hidden_rows);
+        self.interrupt = interrupt.clone();
+        interrupt.guard(self.confirm(permit)).await
+    }
+
     /// Fails unless its client exists as of the latest commit, and has the rights of any `permit`. For what goes on reading an
     /// earlier commit.
     pub async fn confirm(&mut self, permit: Option<&Permit>) -> Result<()> {
         let latest = self.cluster.unconfirmed_snapshot().await?.catalog().clone();
         match permit {
             None => self.binding_to([]).check_rights(&latest),
-            Some(Permit { binding, catalog }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
-            Some(Permit { binding, catalog }) => binding.recheck_rights(catalog, &latest),
+            Some(Permit { binding, catalog, .. }) if Arc::ptr_eq(catalog, &latest) => binding.check_rights(&latest),
+            Some(Permit { binding, catalog, .. }) => binding.recheck_rights(catalog, &latest),
         }
     }
 
@@ -65,7 +74,11 @@ impl Session {
                 Settings::default().set(name, Some(value), false)?;
             }
         }
-        let permit = Permit { binding: Arc::new(planned.binding.clone()), catalog: committed.clone() };
+        let rights = self.actor().rights(catalog)?;
+        let scans_hidden_rows =
+            rights.role.is_none() && planned.statement.relations().into_iter().any(|id| !rights.may_select(id));
+        let permit =
+            Permit { binding: Arc::new(planned.binding.clone()), catalog: committed.clone(), scans_hidden_rows };
         if self.transaction().pin.is_some() {
             self.confirm(Some(&permit)).await?;
         }

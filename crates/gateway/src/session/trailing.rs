@@ -86,6 +86,7 @@ impl Session {
             self.authorize(&planned, &catalog, snapshot.catalog()).await?;
             self.transaction().held.admit(&planned.statement, parsed.tag(), &catalog)?;
             self.isolate(&planned, parsed.tag(), &snapshot).await?;
+            self.withholds_values = self.permit.as_ref().is_some_and(|it| it.scans_hidden_rows);
             if matches!(planned.statement, Statement::Command(Command::AdoptSources)) && !self.has_read_its_epoch() {
                 let deadline = *adopting_deadline.get_or_insert_with(|| Instant::now() + MAX_DETACHING);
                 if timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await != Ok(false) {

@@ -8,10 +8,10 @@ use seamline_sql::verification_of;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::Session;
+use super::{RESULT_TYPE_CHANGED, Session};
 use crate::guard::compute;
 
-/// How long a failed read looks for the row to blame. `VERIFY` looks for as long as it takes.
+/// How long a failed read looks for the row to blame, unless it is cancelled or times out first. `VERIFY` looks for as long as it takes.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A search may scan a whole table, and a dashboard may retry its failed reads without pause. So a worker runs few at once.
 static SEARCHES: Semaphore = Semaphore::const_new(2);
@@ -19,14 +19,22 @@ static SEARCHES: Semaphore = Semaphore::const_new(2);
 impl Session {
     /// An `error` as the client may see it: with the values and the row that are to blame, if it may read those.
     pub async fn censored(&mut self, error: Error) -> Error {
+        // Drivers know that one by its text.
+        let error =
+            if self.withholds_values && error.message != RESULT_TYPE_CHANGED { error.without_values() } else { error };
         let Some(relation) = error.withheld.as_ref().map(|it| it.relation) else { return error };
         let error = self.censor().await(error);
         if error.withheld.is_some() {
             return error;
         }
-        match timeout(SEARCH_TIMEOUT, self.with_failing_row(relation, error.clone())).await {
-            Ok(named) => named.unwrap_or(error),
-            Err(_) => {
+        let searched = tokio::select! {
+            biased;
+            named = timeout(SEARCH_TIMEOUT, self.with_failing_row(relation, error.clone())) => named.ok(),
+            _ = self.interrupt.raised() => None,
+        };
+        match searched {
+            Some(named) => named.unwrap_or(error),
+            None => {
                 let advice = "Its row was not found at once; VERIFY MATERIALIZED VIEW looks until it finds it";
                 error.state.error(format!("{}. {advice}", error.message))
             }

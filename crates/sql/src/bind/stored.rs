@@ -18,7 +18,7 @@ use super::{Binder, Output, Table, Zones};
 use crate::introspect::earlier_columns::seen;
 use crate::introspect::pg_catalog::is_catalogs;
 use crate::parse::{is_system_schema, offset, quote_qualified, reparse};
-use crate::rel::{Ties, keep};
+use crate::rel::{Fence, Ties, keep};
 use crate::scalar::Scalar;
 use crate::value::Type;
 
@@ -48,7 +48,7 @@ impl<'a> Binder<'a> {
         if sql.is_materialized {
             let vars = table.vars();
             let rel = table.rel.break_ties(&mut self.ids, &vars, Ties::Everywhere);
-            table.rel = rel.project(keep(vars)).fenced(&mut self.ids, true);
+            table.rel = rel.project(keep(vars)).fenced(&mut self.ids, Fence::Stored);
         } else {
             table.rel = table.rel.behind_security_barrier(&mut self.ids);
         }

@@ -5,7 +5,7 @@
 
 use recursive::recursive;
 
-use super::{JoinKind, Rel, Source, keep};
+use super::{Fence, JoinKind, Rel, Source, keep};
 use crate::scalar::{Comparison, Ids, Scalar, Var};
 use crate::value::Type;
 
@@ -60,7 +60,8 @@ impl Rel {
         let input = Box::new(rows.filter(vec![value.clone().or_null().is_null()]));
         let input = Box::new(input.prune_to(ids, keep(shown.iter().copied())));
         let (order, rank) = (Vec::new(), ids.var(Type::BigInt));
-        let rel = Self::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, is_stored: false };
+        let rel =
+            Self::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, fence: Fence::Plain };
         let place = |var: Var| Some(Var { id: shown.iter().position(|it| it.id == var.id)? as _, ..var }.into());
         value.replace(&|part| place(part.as_var()?));
         Some(FailingRow { rel, names: shown.into_iter().map(name).collect(), value })

@@ -95,10 +95,21 @@ pub enum Rel {
         rank: Var,
         /// Whether the planner expects more rows than one worker should sort.
         has_many_rows: bool,
-        /// Whether it is a [fence](Self::fenced) that stands for all of a view's rows, and so leaves out no value that can fail.
-        is_stored: bool,
+        /// Its kind, if it is a [fence](Self::fenced).
+        fence: Fence,
     },
     Recursion(Box<Recursion>),
+}
+
+/// What a [fence](Rel::fenced) stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fence {
+    /// `MATERIALIZED` or `OFFSET 0`. A sort that is no fence has this too.
+    Plain,
+    /// The [boundary of a plain view](security_barrier).
+    SecurityBarrier,
+    /// All of a materialized view's rows. It leaves out no value that can fail.
+    Stored,
 }
 
 /// `WITH RECURSIVE`: the rows of `base`, and those that `step` makes of the last that were added, until it makes none.
@@ -312,11 +323,11 @@ impl Rel {
     }
 
     /// The same rows, behind a fence: nothing that can fail is moved beneath it.
-    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it `is_stored`, it is removed as tests
+    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it is `Stored`, it is removed as tests
     /// are pushed down.
-    pub fn fenced(self, ids: &mut Ids, is_stored: bool) -> Self {
+    pub fn fenced(self, ids: &mut Ids, fence: Fence) -> Self {
         let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
-        Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, is_stored }
+        Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, fence }
     }
 
     fn is_fence(&self) -> bool {
@@ -327,7 +338,7 @@ impl Rel {
     #[recursive]
     pub fn computes_whole_view(&self) -> bool {
         match self {
-            Self::Sort { is_stored, .. } if self.is_fence() => *is_stored,
+            Self::Sort { fence, .. } if self.is_fence() => *fence == Fence::Stored,
             Self::Sort { limit: Some(_), .. } => false,
             _ => matches!(self.inputs()[..], [input] if input.computes_whole_view()),
         }
@@ -429,7 +440,9 @@ impl Rel {
     pub fn expose_order(&mut self, ids: &mut Ids) -> Vec<Sort> {
         let is_fence = self.is_fence();
         match self {
-            Self::Sort { input, is_stored: false, .. } if is_fence => input.expose_order(ids),
+            Self::Sort { input, fence: Fence::Plain | Fence::SecurityBarrier, .. } if is_fence => {
+                input.expose_order(ids)
+            }
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
             // In a read this is a mere filter, and a view must have the same order as the read that verifies it.

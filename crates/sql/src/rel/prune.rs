@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use recursive::recursive;
 
 use super::unique::covers;
-use super::{Aggregate, JoinKind, Rel, keep};
+use super::{Aggregate, Fence, JoinKind, Rel, keep};
 use crate::scalar::{Fold, Id, Ids, Scalar, Var};
 
 fn read_by<'a>(scalars: impl IntoIterator<Item = &'a Scalar>) -> BTreeSet<Id> {
@@ -134,10 +134,10 @@ impl Rel {
                 let input = if columns == input.columns() { input } else { input.project(keep(columns)) };
                 Self::Window(Box::new(input), windows)
             }
-            Self::Sort { input, mut order, offset, limit, rank, has_many_rows, is_stored } => {
-                let needed = if is_stored && input.can_fail() { &input.ids() } else { needed };
+            Self::Sort { input, mut order, offset, limit, rank, has_many_rows, fence } => {
+                let needed = if fence == Fence::Stored && input.can_fail() { &input.ids() } else { needed };
                 let input = Box::new(input.prune_with(ids, needed, order.iter_mut().map(|sort| &mut sort.key)));
-                Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored }
+                Self::Sort { input, order, offset, limit, rank, has_many_rows, fence }
             }
         }
     }

@@ -1,20 +1,23 @@
 //! Moves tests towards the scans.
 
+use std::collections::BTreeSet;
+
 use recursive::recursive;
 
 use super::infer::{across_equalities, common_to_choices, implied_for, rejects_nulls};
 use super::keys::take;
-use super::{JoinKind, Rel, Source};
-use crate::scalar::{Node, Scalar, Var};
+use super::security_barrier::infallible_prefilters;
+use super::{Fence, JoinKind, Rel, Source};
+use crate::scalar::{Id, Node, Scalar, Var};
 
-/// Takes the tests that read only those `columns` that are mere renamings or widenings, and puts them in the input's terms.
+/// Those `columns` that are mere renamings or widenings.
+fn renamed(columns: &[(Var, Scalar)]) -> BTreeSet<Id> {
+    columns.iter().filter(|(_, value)| value.as_var().or(value.as_widened()).is_some()).map(|(var, _)| var.id).collect()
+}
+
+/// Takes the tests that read only [`renamed`] columns, and puts them in the input's terms.
 fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scalar> {
-    let renamed = columns
-        .iter()
-        .filter(|(_, value)| value.as_var().or(value.as_widened()).is_some())
-        .map(|(var, _)| var.id)
-        .collect();
-    let mut taken = take(tests, &renamed);
+    let mut taken = take(tests, &renamed(columns));
     taken.iter_mut().for_each(|test| test.inline(columns));
     taken
 }
@@ -87,15 +90,21 @@ impl Rel {
                 let nulls = input.columns().into_iter().map(|var| Scalar::null(var.ty)).collect();
                 Self::Values(input.columns(), vec![nulls]).filter(vec![Scalar::boolean(false)])
             }
-            Self::Sort { input, order, offset, limit, rank, has_many_rows, is_stored } => {
+            Self::Sort { input, order, offset, limit, rank, has_many_rows, mut fence } => {
                 let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
-                let below = Vec::from_iter(tests.extract_if(.., may_cross));
+                let mut below = Vec::from_iter(tests.extract_if(.., may_cross));
+                if let (Fence::SecurityBarrier, Self::Project(_, columns)) = (fence, &*input) {
+                    let renamed = renamed(columns);
+                    below.extend(tests.iter().flat_map(|test| infallible_prefilters(test, &renamed)));
+                }
                 // No later pass moves a test beneath a projection, so such a fence has done its work.
-                if is_fence && !is_stored && matches!(*input, Self::Project(..)) {
+                if is_fence && fence != Fence::Stored && matches!(*input, Self::Project(..)) {
                     return input.push(below).filter(tests);
                 }
-                let is_stored = is_stored && below.is_empty();
-                Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows, is_stored }
+                if !below.is_empty() {
+                    fence = Fence::Plain;
+                }
+                Self::Sort { input: Box::new(input.push(below)), order, offset, limit, rank, has_many_rows, fence }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());

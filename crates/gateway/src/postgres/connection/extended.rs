@@ -264,10 +264,8 @@ impl Connection<'_> {
                 .await?
                 .map(|rows| (rows, self.session.take_permit())),
             (Some(parsed), Progress::Fetching(mut rows, permit)) => {
-                rows.interrupt(&interrupt)
-                    .guard(self.session.confirm(permit.as_ref()))
-                    .await
-                    .map_err(|error| rows.failure(error))?;
+                let resumed = self.session.resume(permit.as_ref(), &rows.interrupt(&interrupt)).await;
+                resumed.map_err(|error| rows.failure(error))?;
                 self.send_rows(&call(parsed, Vec::new()), &mut rows, limit, &interrupt).await?;
                 Some((rows, permit))
             }

@@ -6,7 +6,7 @@ use seamline_core::{Result, SqlState};
 
 use crate::bind::Binder;
 use crate::error::refuse;
-use crate::rel::{Rel, Sort};
+use crate::rel::{Fence, Rel, Sort};
 use crate::scalar::{Comparison, Function, Node, Scalar};
 use crate::value::Type;
 
@@ -36,6 +36,6 @@ impl Binder<'_> {
             return Err(SqlState::SYNTAX_ERROR.error(message));
         }
         let (input, rank) = (Box::new(right.filter(tests)), self.ids.var(Type::BigInt));
-        Ok(Rel::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, is_stored: false })
+        Ok(Rel::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, fence: Fence::Plain })
     }
 }

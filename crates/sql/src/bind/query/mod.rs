@@ -20,7 +20,7 @@ use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
 use crate::error::{DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::parse::fold;
-use crate::rel::{Aggregate, Rel, Sort, Window, keep};
+use crate::rel::{Aggregate, Fence, Rel, Sort, Window, keep};
 use crate::scalar::{Comparison, Fold, Scalar, Var};
 use crate::value::Type;
 
@@ -120,13 +120,13 @@ impl Binder<'_> {
             order = table.rel.expose_order(&mut self.ids);
         }
         let rank = self.ids.var(Type::BigInt);
-        let (input, has_many_rows, is_stored) = (Box::new(table.rel), false, false);
-        Ok(Table { rel: Rel::Sort { input, order, offset, limit, rank, has_many_rows, is_stored }, ..table })
+        let (input, has_many_rows, fence) = (Box::new(table.rel), false, Fence::Plain);
+        Ok(Table { rel: Rel::Sort { input, order, offset, limit, rank, has_many_rows, fence }, ..table })
     }
 
     /// Keeps an outer query's tests from failing on rows that this one leaves out, as `MATERIALIZED` and `OFFSET 0` do in PostgreSQL.
     fn behind_fence(&mut self, table: Table) -> Table {
-        Table { rel: table.rel.fenced(&mut self.ids, false), ..table }
+        Table { rel: table.rel.fenced(&mut self.ids, Fence::Plain), ..table }
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {

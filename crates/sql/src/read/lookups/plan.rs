@@ -7,7 +7,7 @@ use seamline_core::{Catalog, RelationId};
 
 use super::{Get, Join, LookupPlan, Operator};
 use crate::read::Query;
-use crate::rel::{JoinKind, Rel, Source};
+use crate::rel::{Fence, JoinKind, Rel, Source};
 use crate::scalar::{Id, Scalar, Var};
 
 /// The most operators of a query that is tried. Each inner join is tried from both sides, so the search is exponential.
@@ -60,7 +60,7 @@ fn plan(catalog: &Catalog, rel: &Rel, given: &[Option<Id>], top: Option<&Top>) -
             let values = columns.iter().map(|(_, value)| placed(value.clone(), &row)).collect();
             Some((Operator::Project(below.into(), values), rows))
         }
-        Rel::Sort { input, order, offset, limit, is_stored: false, .. } => {
+        Rel::Sort { input, order, offset, limit, fence: Fence::Plain | Fence::SecurityBarrier, .. } => {
             let order = order.iter().map(|by| {
                 Some(SortKey {
                     column: by.key.as_var()?.id as usize,

@@ -286,7 +286,7 @@ impl<'a> Deferred<'a> {
 
     /// The first rows, as `sort` picks them.
     fn limit(self, sort: &Rel, ids: &mut Ids) -> Option<Rel> {
-        let &Rel::Sort { order: ref all, offset, limit, rank, has_many_rows, is_stored, .. } = sort else {
+        let &Rel::Sort { order: ref all, offset, limit, rank, has_many_rows, fence, .. } = sort else {
             return None;
         };
         let keys = Vec::from_iter(all.iter().map(|sort| &sort.key));
@@ -295,7 +295,7 @@ impl<'a> Deferred<'a> {
         if !self.tests.is_empty() || !self.may_lose_rows() || order.iter().any(|sort| self.is_deferred(&sort.key)) {
             return None;
         }
-        let rows = Rel::Sort { input: Box::new(self.rows), order, offset, limit, rank, has_many_rows, is_stored };
+        let rows = Rel::Sort { input: Box::new(self.rows), order, offset, limit, rank, has_many_rows, fence };
         Some(Self { rows, ..self }.finish(ids))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use recursive::recursive;
 
-use crate::rel::Rel;
+use crate::rel::{Fence, Rel};
 use crate::scalar::{Arrays, Function, Id, Node, Scalar, Strings, Var};
 
 const WHOLE: i32 = i32::MAX;
@@ -72,7 +72,7 @@ impl Demand {
                 let of = |input: &Rel| Self(input.columns().into_iter().zip(columns).filter_map(renamed).collect());
                 return inputs.iter().map(of).collect();
             }
-            Rel::Sort { input, is_stored: true, .. } => below = Self::of(&input.columns()),
+            Rel::Sort { input, fence: Fence::Stored, .. } => below = Self::of(&input.columns()),
             Rel::Project(_, columns) => {
                 let read = columns.iter().filter_map(|(var, value)| Some((value, *self.0.get(&var.id)?)));
                 read.for_each(|(value, last)| below.add(value, last));
