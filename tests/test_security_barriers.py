@@ -106,6 +106,9 @@ def test_no_other_statement_fails_on_a_hidden_row(cluster):
 def test_a_row_that_is_shown_still_fails(cluster):
     ana = share(cluster, VIEWS["join"])
     cluster.sql("UPDATE loads SET secret = 'mine' WHERE id = 1")
+    failure = outcome(ana, READS[0])
+    assert failure.sqlstate == "22P02" and "mine" not in failure.message
+    cluster.sql("GRANT SELECT ON loads, acl TO ana")
     with refused("22P02", "mine"):
         ana.execute(READS[0])
 
@@ -114,6 +117,75 @@ def test_a_row_that_is_shown_still_fails(cluster):
 def test_a_key_is_still_looked_up_through_a_view(cluster, view):
     plan = share(cluster, VIEWS[view]).execute("EXPLAIN SELECT * FROM v WHERE secret::int > 0 AND id = 1").fetchall()
     assert "look up 1 key in loads" in str(plan)
+
+
+#: The second load's `secret` is no number.
+NUMBERS = {
+    "join": "SELECT id, tenant, secret, secret::int AS x FROM loads JOIN ana.own USING (id)",
+    "where on a view": "SELECT id, tenant, secret, secret::int AS x FROM named WHERE id > 0",
+    "join of a view that casts": "SELECT t.* FROM (SELECT id, tenant, secret, secret::int AS x FROM loads) t"
+    " JOIN ana.own o ON o.id = t.id",
+}
+
+
+@pytest.mark.parametrize("view", NUMBERS)
+def test_a_readers_test_still_keeps_rows_from_the_views_own_cast(cluster, view):
+    cluster.sql(f"CREATE VIEW numbers AS {NUMBERS[view]}")
+    for test in "secret ~ '^[0-9]+$'", "trim(secret) = '1'", "abs(id) = 1":
+        read = f"SELECT sum(x) FROM numbers WHERE {test}"
+        assert cluster.value(read) == 1
+        cluster.sql("DROP MATERIALIZED VIEW IF EXISTS m", f"CREATE MATERIALIZED VIEW m AS {read}")
+        assert cluster.value("SELECT * FROM m") == 1
+
+
+@pytest.mark.parametrize("view", NUMBERS)
+def test_a_cast_beneath_a_view_quotes_no_row_that_its_where_hides(cluster, view):
+    cluster.sql(f"CREATE VIEW numbers AS {NUMBERS[view]}")
+    ana = share(cluster, "SELECT x FROM numbers WHERE upper(tenant) = 'ANA'")
+    assert answer(ana, "SELECT * FROM v") == [(b"1",)]
+
+
+@pytest.mark.parametrize("restriction", ["JOIN acl USING (tenant)", "WHERE tenant IN (SELECT tenant FROM acl)"])
+def test_a_cast_beneath_a_view_quotes_no_row_that_its_join_hides(cluster, restriction):
+    cluster.sql("CREATE VIEW numbers AS SELECT tenant, secret::int AS x FROM loads")
+    ana = share(cluster, f"SELECT x FROM numbers {restriction}")
+    assert "rate-for-acme" not in str(answer(ana, "SELECT * FROM v"))
+
+
+def test_no_kind_of_statement_quotes_a_row_that_a_views_own_cast_fails_on(cluster):
+    cluster.sql("CREATE VIEW numbers AS SELECT id, tenant, secret::int AS x FROM loads")
+    ana = share(cluster, "SELECT id, x FROM numbers JOIN acl USING (tenant)")
+    for statement in [
+        "INSERT INTO ana.own SELECT id + 10, x FROM v",
+        "INSERT INTO ana.own SELECT id + 10, x FROM v RETURNING x",
+        "UPDATE ana.own o SET x = v.x FROM v WHERE v.id = o.id",
+        "DELETE FROM ana.own WHERE x IN (SELECT x FROM v)",
+        "CREATE TABLE ana.kept AS SELECT * FROM v",
+        "BEGIN; DECLARE c CURSOR FOR SELECT * FROM v; SELECT 1; FETCH ALL c",
+    ]:
+        failure = outcome(ana, statement)
+        assert failure.sqlstate == "22P02" and "rate-for-acme" not in failure.message, statement
+    ana.execute("ROLLBACK")
+    with refused("22P02", "mine"):
+        ana.execute("SELECT ('mine' || x)::int FROM ana.own")
+
+
+def test_keys_are_still_looked_up_under_an_or(cluster):
+    read = "SELECT * FROM v WHERE id = 1 AND secret::int > 0 OR id = 2 AND secret::int < 0"
+    ana = share(cluster, VIEWS["join"])
+    assert "look up 2 keys in loads" in str(ana.execute(f"EXPLAIN {read}").fetchall())
+    assert answer(ana, read) == [(b"1", b"1", b"1")]
+
+
+def test_a_test_of_one_table_still_spares_a_views_join_its_other_rows(cluster):
+    cluster.sql(
+        "CREATE TABLE trips (id int PRIMARY KEY, lane int, code text)",
+        "INSERT INTO trips SELECT n, n % 2, n::text FROM generate_series(1, 200000) n",
+        "CREATE VIEW pairs AS SELECT a.code, b.id FROM trips a JOIN trips b USING (lane)",
+    )
+    # One trip has 100,000 pairs, and all have twenty billion.
+    count = "SELECT count(*) FROM pairs WHERE trim(code) = '7'"
+    assert cluster.sql("SET statement_timeout = '20s'", count) == [(100_000,)]
 
 
 def test_explain_counts_no_hidden_rows(cluster):
@@ -178,3 +250,16 @@ def test_an_upgrade_plans_again_what_could_fail_on_hidden_rows(launch, monkeypat
     until(lambda: patiently(cluster.value, unfinished) == 0, "all views are built")
     ana = team.log_in(cluster, "ana")
     assert [answer(ana, f"SELECT * FROM ana.m{n}") for n in range(len(names))] == [[(b"1",)]] * len(names)
+
+
+def test_a_view_whose_test_guards_a_plain_views_cast_is_readable_after_the_upgrade(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    with release_of_format_30():
+        cluster = team.set_up(launch(workers=1), team.TABLES, TABLES, f"CREATE VIEW numbers AS {NUMBERS['join']}")
+    cluster.sql("CREATE MATERIALIZED VIEW m AS SELECT sum(x) FROM numbers WHERE secret ~ '^[0-9]+$'")
+    assert cluster.value("SELECT * FROM m") == 1
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    cluster.await_ready("m")
+    assert cluster.value("SELECT * FROM m") == 1
