@@ -173,3 +173,18 @@ def test_a_join_stores_the_members_of_a_document_and_not_the_document(shop, orac
     stored = ", ".join(re.findall(r"into state \d+ \((.*?)\)  ", plan)).split(", ")
     assert "f(note)" in stored and "note" not in stored, plan
     check_changes(oracle)
+
+
+@pytest.mark.parametrize("total", ["sum(price * weight)", "max(quantity)"])
+def test_groups_of_a_few_rows_are_not_aggregated_before_a_join(cluster, total):
+    """Each user has two orders for the sum, and twenty for the maximum, in only four regions."""
+    users = ROWS // (2 if total.startswith("sum") else 20)
+    cluster.sql(
+        "CREATE TABLE orders (id int PRIMARY KEY, customer int, price int, quantity int, weight float8)",
+        "CREATE TABLE customers (id int PRIMARY KEY, region int)",
+        f"INSERT INTO orders SELECT n, n % {users}, n, n % 9, n FROM generate_series(1, {ROWS}) n",
+        f"INSERT INTO customers SELECT n, n % 4 FROM generate_series(0, {users}) n",
+    )
+    explain = f"EXPLAIN (COSTS OFF) CREATE MATERIALIZED VIEW v AS SELECT region, {total} {JOINED} GROUP BY 1"
+    plan = str(cluster.sql("SET broadcast_joins = never", explain))
+    assert plan.count("aggregate") == 1, plan

@@ -15,13 +15,16 @@ use seamline_core::Catalog;
 use seamline_core::expr::Compiler;
 
 use super::keys::reads_only;
-use super::unique::covers;
+use super::small_groups::rows_per_key;
 use super::{Aggregate, JoinKind, JoinMethod, Rel, Source};
 use crate::scalar::{Calendar, Comparison, Fold, Function, Id, Ids, Node, Scalar, SqlCompiler, Var};
 use crate::statistics::Statistics;
 
 /// The most calls in a value that is traced further towards its table, as each projection on the way may multiply them.
 const MAX_TRIED_SIZE: usize = 100;
+
+/// The fewest rows, on average, that a partial group must stand for. Partial sums are wider than their rows, and no index shares them.
+pub(super) const MIN_ROWS_PER_GROUP: f64 = 8.0;
 
 /// A value that can fail, as columns that can't.
 pub(super) struct EarlyValue {
@@ -138,10 +141,9 @@ impl Rel {
         let operands = || columns.iter().filter(|(var, _)| read.contains(&var.id)).map(|column| &column.1);
         let mut sides = [left, right].into_iter().enumerate().take(if is_inner { 2 } else { 1 });
         let (side, summed) = sides.find(|(_, rows)| operands().all(|it| reads_only(it, &rows.ids())))?;
-        // With one row for each key there is nothing to add up.
-        if covers(&summed.unique_keys(), keys.iter().map(|(left, right)| [left, right][side])) {
-            return None;
-        }
+        let group_keys = columns.iter().filter(|(var, it)| !read.contains(&var.id) && reads_only(it, &summed.ids()));
+        let early_keys = keys.iter().map(|(left, right)| [left, right][side]).chain(group_keys.map(|it| &it.1));
+        (rows_per_key(summed, early_keys.cloned().collect(), statistics)? >= MIN_ROWS_PER_GROUP).then_some(())?;
 
         let (mut rewritten, mut values, mut checks) = (columns.clone(), Vec::new(), Vec::new());
         for (var, value) in rewritten.iter_mut().filter(|(_, it)| it.can_fail() && reads_only(it, &summed.ids())) {

@@ -14,15 +14,15 @@ use recursive::recursive;
 
 use super::estimate::Estimate;
 use super::{JoinPlanner, Planning, graph};
-use crate::rel::early_values::EarlyValue;
+use crate::rel::early_values::{EarlyValue, MIN_ROWS_PER_GROUP};
 use crate::rel::keys::reads_only;
 use crate::rel::{Aggregate, JoinKind, Rel, keep};
 use crate::scalar::{Fold, Id, Scalar, Var};
 
 /// The fewest joined rows that are worth the further stages.
 const MIN_ROWS: f64 = 1e5;
-/// The fewest joined rows, on average, that a partial group must stand for.
-const MIN_ROWS_PER_GROUP: f64 = 8.0;
+/// The rows of a partial group from which it keeps far fewer than all. Smaller ones pay only if the final groups are about as many.
+const ROWS_PER_TRUNCATED_GROUP: f64 = 128.0;
 /// The least share of the grouped input's rows that the joins must keep. If they drop more, they are better done first.
 const MIN_JOINED_SHARE: f64 = 0.5;
 
@@ -79,6 +79,8 @@ impl PartialAggregate {
         let estimate = planner.visit(&mut facts.clone(), None, planning);
         // Facts that come from an aggregate, as they do after this rewrite, have no scan.
         (estimate.scan.is_some() && joined.rows >= MIN_JOINED_SHARE * estimate.rows).then_some(())?;
+        let final_groups =
+            Estimate::of(&Rel::unit().aggregate(keys.clone(), Vec::new()), vec![joined.clone()], planner.statistics);
         let (ids, columns, own) = (&mut *planning.ids, facts.columns(), facts.ids());
 
         let (mut partials, mut counts) = (Vec::new(), Vec::new());
@@ -124,7 +126,9 @@ impl PartialAggregate {
         let groups = Estimate::of(&Rel::unit().aggregate(plain_keys, Vec::new()), vec![estimate], planner.statistics);
         // Without a key there would be one group even of no facts.
         let is_fit = !computed.is_empty() && partials.iter().any(|(_, call)| is_extreme(call));
-        (is_fit && MIN_ROWS_PER_GROUP * groups.rows <= joined.rows).then_some(())?;
+        let min_rows =
+            if 2.0 * final_groups.rows >= groups.rows { MIN_ROWS_PER_GROUP } else { ROWS_PER_TRUNCATED_GROUP };
+        (is_fit && min_rows * groups.rows <= joined.rows).then_some(())?;
 
         computed.extend(keep(fallible.iter().flat_map(EarlyValue::columns)));
         let rows = std::mem::replace(facts, Rel::unit());
