@@ -10,6 +10,7 @@ from harness.kafka import Topic
 from harness.releases import release_of_format_30
 
 DURATION = {"type": "int64", "name": "io.debezium.time.MicroDuration"}
+ISO_INTERVAL = {"type": "string", "name": "io.debezium.time.Interval"}
 FLOATS = {"type": "array", "items": {"type": "double"}}
 MONTH_MICROS = 2_629_800_000_000
 BARE = Debezium(schemas=False)
@@ -113,3 +114,24 @@ def test_an_ordinary_table_of_format_30_goes_on(launch, mock):
     assert topic.rows() == [(1, 1, None)]
     topic.send(events.at(2).update(id=1, n=None, note="new"))
     assert topic.rows() == [(1, None, "new")]
+
+
+@pytest.mark.parametrize(
+    "format, type, messages",
+    [
+        ("debezium-json", "text[]", [Debezium(v={"type": "array", "items": TEXT}).at(1).insert(id=1, v=["a"])]),
+        ("debezium-json", "interval", [Debezium(v=ISO_INTERVAL).at(1).insert(id=1, v="P1Y2M3DT0H0M0S")]),
+    ],
+    ids=["an array that was never null", "an interval as a string"],
+)
+def test_a_column_of_format_30_without_a_doubtful_value_stays_readable(launch, mock, format, type, messages):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format=format)
+        topic.follow(f"id int PRIMARY KEY, v {type}")
+        topic.send(*messages)
+        stored = topic.rows()
+        cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    until(lambda: not is_withheld(cluster), "the column has been found to be right")
+    assert topic.rows() == stored

@@ -4,6 +4,7 @@ import json
 from datetime import date
 from decimal import Decimal
 
+import psycopg
 import pytest
 
 from harness import patiently, refused
@@ -105,3 +106,26 @@ def test_the_nulls_that_format_30_has_stored_for_a_path_are_withheld(launch, moc
     with refused("55000", "REFRESH TABLE"):
         patiently(cluster.sql, "SELECT * FROM v")
     assert cluster.sql("REFRESH TABLE t", "SELECT * FROM v") == [(1.5,)]
+
+
+@pytest.mark.parametrize("path", ["$.position.lat", "/position/lat", "points[0].lat"])
+def test_a_path_in_another_notation_is_followed_or_refused(cluster, mock, path):
+    topic = Topic(cluster, mock, field_aliases=f"lat={path}")
+    try:
+        topic.follow("id int, lat float8")
+        topic.send({"id": 1, "position": {"lat": 1.5}, "points": [{"lat": 1.5}]})
+        rows = topic.rows()
+    except psycopg.Error as error:
+        assert "field_aliases" in str(error)
+    else:
+        assert rows == [(1, 1.5)]
+
+
+def test_an_added_column_lacks_the_older_values_of_a_field_that_an_alias_has_taken(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="total=amount")
+    topic.follow("id int, total int")
+    topic.send({"id": 1, "amount": 3})
+    cluster.sql("ALTER TABLE t ADD amount int")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT amount FROM t")
+    assert cluster.sql("REFRESH TABLE t", "SELECT * FROM t") == [(1, 3, 3)]

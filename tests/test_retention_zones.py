@@ -1,7 +1,9 @@
 """A retention on a `timestamp` or a `date` goes by the time zones that it names, and guesses none."""
 
+import contextlib
 from datetime import timedelta
 
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -168,3 +170,20 @@ def test_a_retention_deletes_a_local_time_of_an_easterly_zone_once_it_is_old(clu
     left = after_a_pass(cluster, "u")
     with shows_bug():
         assert not left
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_retention_loses_no_new_row_of_a_session_west_of_its_zones(launch, is_upgraded):
+    """JDBC takes the session's zone from its machine. The write may be refused, but must not be lost."""
+    with release_of_format_30() if is_upgraded else contextlib.nullcontext():
+        cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE u (id int, at timestamp DEFAULT now()) WITH {retention('UTC')}")
+    if is_upgraded:
+        cluster.kill()
+        cluster.start()
+    try:
+        patiently(cluster.sql, "SET TIME ZONE 'America/New_York'", "INSERT INTO u (id) VALUES (1)")
+    except psycopg.Error as error:
+        assert "retention_timezone" in str(error)
+    else:
+        assert after_a_pass(cluster, "u") == {1}
