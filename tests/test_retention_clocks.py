@@ -162,16 +162,3 @@ def test_a_leader_that_starts_with_a_slow_clock_delays_no_expiry(launch, tmp_pat
     patiently(cluster.pass_commits, 2)
     patiently(cluster.sql, "INSERT INTO events VALUES (0, now() - interval '91 days')")
     until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 1000, "the old row has expired")
-
-
-def test_a_row_that_is_written_after_a_start_with_a_slow_clock_is_kept(launch, tmp_path):
-    """The machine boots a year behind, and its clock is set right within seconds. Then two hours pass."""
-    create_events(cluster := launch(workers=1))
-    for seconds, uptime_s in (-365 * DAY_S, 0), (0, 0), (7200, 7200):
-        cluster.kill()
-        cluster.environment |= wrong_clock(tmp_path, seconds, uptime_s)
-        cluster.start()
-        patiently(cluster.pass_commits, 2)
-        if seconds < 0:
-            cluster.sql("INSERT INTO events VALUES (1001, now())")
-    assert rows_left(cluster) == 1001

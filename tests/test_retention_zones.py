@@ -187,3 +187,43 @@ def test_a_retention_loses_no_new_row_of_a_session_west_of_its_zones(launch, is_
         assert "retention_timezone" in str(error)
     else:
         assert after_a_pass(cluster, "u") == {1}
+
+
+def test_a_western_session_is_refused_only_the_times_of_its_own_zone(cluster):
+    columns = "id int PRIMARY KEY, at timestamp DEFAULT now(), other date DEFAULT now()"
+    cluster.sql(
+        f"CREATE TABLE u ({columns}) WITH {retention('UTC')}",
+        f"CREATE TABLE days (id int, at date) WITH {retention('Europe/Paris')}",
+        "INSERT INTO u (id) VALUES (1)",
+    )
+    west = "SET TIME ZONE 'America/New_York'"
+    local = [
+        "INSERT INTO u VALUES (2, localtimestamp)",
+        "INSERT INTO u VALUES (2, DEFAULT)",
+        "INSERT INTO u VALUES (2, '2100-01-01 00:00+00'::timestamptz)",
+        "INSERT INTO u VALUES (2, to_char(now(), 'YYYY-MM-DD HH24:MI')::timestamp)",
+        "INSERT INTO u SELECT 2, now()",
+        "INSERT INTO u SELECT * FROM (SELECT 2, localtimestamp) s",
+        "INSERT INTO u VALUES (1, NULL) ON CONFLICT (id) DO UPDATE SET at = now()",
+        "UPDATE u SET at = now()",
+        "UPDATE u SET at = s.at FROM (SELECT localtimestamp AS at) s",
+        "INSERT INTO days VALUES (2, current_date)",
+    ]
+    for statement in local:
+        with refused("22023", "America/New_York')"):
+            cluster.sql(west, statement)
+    with cluster.connect() as connection, refused("22023", "retention_timezone"):
+        connection.execute(west)
+        with connection.cursor().copy("COPY u (id) FROM STDIN") as copy:
+            copy.write("2\n")
+    cluster.sql(
+        west,
+        "INSERT INTO u VALUES (3, '2100-01-01'), (4, now() AT TIME ZONE 'UTC')",
+        "INSERT INTO u SELECT 5, at, now() FROM u WHERE id = 3",
+        "UPDATE u SET other = current_date WHERE at > current_date",
+    )
+    cluster.sql("SET TIME ZONE 'Asia/Tokyo'", "INSERT INTO u (id) VALUES (6)")
+    assert after_a_pass(cluster, "u") == {1, 3, 4, 5, 6}
+    cluster.sql("ALTER TABLE u SET (retention_timezone = 'UTC, America/New_York')")
+    cluster.sql("SET TIME ZONE 'America/Toronto'", "INSERT INTO u (id) VALUES (7)")
+    assert after_a_pass(cluster, "u") == {1, 3, 4, 5, 6, 7}

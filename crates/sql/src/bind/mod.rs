@@ -14,8 +14,9 @@ mod query;
 mod statement;
 mod stored;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
@@ -159,6 +160,10 @@ pub struct Binder<'a> {
     /// What `now()` is, outside views.
     now: SystemTime,
     zones: Zones,
+    /// How many expressions so far read an instant off the clocks of the session's zone.
+    clock_readings: Cell<usize>,
+    /// The table that the statement writes.
+    written: RefCell<Option<Arc<Relation>>>,
     /// The schemas in which the names of relations are looked up. Stored SQL looks none up: see [`stored`].
     search_path: Vec<String>,
     /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
@@ -266,6 +271,8 @@ impl<'a> Binder<'a> {
             is_as_written: false,
             now: context.now,
             zones: Zones::all((context.setting)("timezone")),
+            clock_readings: Cell::default(),
+            written: RefCell::default(),
             search_path: names::lookup_path(context),
             binding: RefCell::default(),
             needs: RefCell::default(),

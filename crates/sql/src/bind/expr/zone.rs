@@ -49,6 +49,9 @@ fn refusal(construct: &str, zone: &str) -> seamline_core::Error {
 
 impl Binder<'_> {
     fn local(&self, function: Local, mut arguments: Vec<Scalar>, ty: Type) -> Scalar {
+        if matches!(function, Local::Clock | Local::Extract | Local::Print { .. }) {
+            self.clock_readings.update(|count| count + 1);
+        }
         arguments.push(Scalar::literal(Type::Text, self.zones.operations.as_ref().expect("a zone")));
         Scalar::call(Function::Local(function), arguments, ty)
     }

@@ -86,6 +86,7 @@ impl Binder<'_> {
         // What the statement goes on to read, it reads at its own epoch.
         target.binding.merge(self.binding.take());
         self.need_to_write(&mut target, privilege);
+        self.written.replace(Some(target.relation.clone()));
         Ok(target)
     }
 
@@ -131,12 +132,15 @@ impl Binder<'_> {
         if is_default(expr) {
             return self.default(column);
         }
-        let value = self.expr(expr)?;
-        self.stored(column, value)
+        self.guarding_retention(column, self.joins_rows, |binder| {
+            let value = binder.expr(expr)?;
+            binder.stored(column, value)
+        })
     }
 
     pub(in crate::bind) fn default(&mut self, column: &Column) -> Result<Scalar> {
-        self.default_in(Zones { operations: self.zones.operations.clone(), ..Zones::default() }, column)
+        let zones = Zones { operations: self.zones.operations.clone(), ..Zones::default() };
+        self.guarding_retention(column, false, |binder| binder.default_in(zones, column))
     }
 
     /// Fails unless the default that a column is being given is valid, and will mean what it does in this session.
@@ -270,10 +274,11 @@ impl Binder<'_> {
                 (rel, columns.iter().map(|column| column.value()).collect())
             }
         };
-        let values = values
-            .into_iter()
-            .enumerate()
-            .map(|(place, value)| Ok((String::new(), self.stored(column(place)?, value)?.into())));
+        let values = values.into_iter().enumerate().map(|(place, value)| {
+            let column = column(place)?;
+            let stored = self.guarding_retention(column, true, |binder| binder.stored(column, value))?;
+            Ok((String::new(), stored.into()))
+        });
         let values = values.collect::<Result<_>>()?;
         self.table(rel, values)
     }

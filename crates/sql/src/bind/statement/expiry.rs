@@ -6,15 +6,17 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
-use seamline_core::catalog::{Expiry, Relation};
+use seamline_core::catalog::{Column, Expiry, Relation};
 use seamline_core::expr::Selection;
 use seamline_core::source::Secret;
 use seamline_core::{Catalog, Result, SqlState};
 
 use crate::bind::{Binder, Context, Zones};
 use crate::error::refuse;
+use crate::parse::quote_string;
 use crate::scalar::Scalar;
 use crate::value::Type;
+use crate::value::time::DAY;
 use crate::value::zone::Zone;
 
 /// The rows of a table with a retention that have expired at `now`.
@@ -40,6 +42,47 @@ pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
     let cutoff = earliest.cast(ty);
     let cutoff = Scalar::of_value(cutoff.ty, &cutoff.constant()?);
     Scalar::selection(vec![binder.substitute("a < b", vec![row[*column].into(), cutoff])?], &row)
+}
+
+impl Binder<'_> {
+    /// The `value` that a write gives a column. Fails if it is a time of the session's zone which the column's retention would take
+    /// for older than it is. If it `may_read_query`, all that has been bound before it may be part of it.
+    pub(super) fn guarding_retention(
+        &mut self,
+        column: &Column,
+        may_read_query: bool,
+        value: impl FnOnce(&mut Self) -> Result<Scalar>,
+    ) -> Result<Scalar> {
+        let readings_before = self.clock_readings.get();
+        let value = value(self)?;
+        let is_local = self.clock_readings.get() > readings_before
+            || may_read_query && readings_before > 0 && !value.columns().is_empty();
+        if is_local
+            && let Some((table, zone)) = self.written.borrow().as_ref().zip(self.zones.operations.as_ref())
+            && let Some(expiry) = &table.expiry
+            && table.columns[expiry.column].name == column.name
+            && column.has_local_times()
+            && is_ever_behind(zone, &expiry.zones, self.context.now)?
+        {
+            let all = quote_string(&format!("{}, {zone}", expiry.zones.join(", ")));
+            return Err(SqlState::INVALID_ARGUMENT.error(format!(
+                "column \"{}\" would get a time of this session's zone, {zone}, which is west of the retention_timezone of \
+                 table \"{}\", so the row would be deleted early. To add the zone, run ALTER TABLE ... SET \
+                 (retention_timezone = {all}); or SET TIME ZONE to one that is listed",
+                column.name, table.name
+            )));
+        }
+        Ok(value)
+    }
+}
+
+/// Whether a zone's clocks are behind those of UTC and of all `listed` zones, in any season from `now` on.
+fn is_ever_behind(zone: &str, listed: &[String], now: SystemTime) -> Result<bool> {
+    let zone = Zone::of_session(zone)?;
+    let listed = listed.iter().map(|name| Zone::of_session(name)).collect::<Result<Vec<_>>>()?;
+    let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i128;
+    let mut seasons = (0..4).map(|quarter| now + i128::from(quarter * 91 * DAY));
+    Ok(seasons.any(|at| listed.iter().chain([&Zone::UTC]).all(|other| zone.offset(at) < other.offset(at))))
 }
 
 /// Takes the options of a retention out of those of a table, if there are any. If the table has a retention already, its zones stay
@@ -84,7 +127,8 @@ pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, 
     if zones.is_empty() && table.columns[column].has_local_times() {
         return Err(invalid(format!(
             "the retention_column \"{name}\" has no time zone, so the option retention_timezone must name the zone of its values, \
-             such as retention_timezone = 'UTC' or 'America/New_York'"
+             such as retention_timezone = 'America/New_York'. List the zones of all who write it: now() stores the time of the \
+             session's zone, which JDBC takes from its machine"
         )));
     }
     let expiry = Expiry { column, after: after.into(), zones };
