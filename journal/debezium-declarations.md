@@ -23,6 +23,11 @@ The price is one option for a table whose arrays are small and sometimes NULL, a
 
 ## Stored tables
 
-The catalog shows which tables of events have arrays or intervals, so the migration withholds those columns. It doesn't show whether messages had schemas. To withhold every nullable column would stop ordinary
+The catalog shows which tables of events have arrays or intervals, so the migration withholds those columns until the connector has checked them. To withhold them for good, as it did at first, stopped healthy tables.
+An array is cleared if no stored row has NULL there, and an interval if the sample below has it as a string, or no row has a value. One worker decides, from all partitions.
+The catalog doesn't show whether messages had schemas. To withhold every nullable column would stop ordinary
 tables, and so would a wait for the brokers. So each partition's last 1,000 offsets are read again before the table goes on (`kafka/upgrade.rs`), while it stays readable. That misses a producer whose settings were
-corrected longer ago, and a topic whose messages have all expired.
+corrected longer ago, and hidden defaults in a topic whose messages have all expired.
+
+Under `on_error = 'skip'`, each doubtful row left a reject at first: 400,000 for 400,000 rows without schemas. Now a reader leaves one for each doubt and column, which it remembers only in memory.
+A value inside a JSON string was at first exempt from every doubt, but the whole string may be a default.

@@ -73,9 +73,10 @@ def test_an_interval_as_a_number_needs_its_column_named(cluster, mock, format, t
     assert cluster.value("SELECT v::interval FROM t") == timedelta(microseconds=MONTH_MICROS)
 
 
-def is_withheld(cluster):
+def is_withheld(cluster, reason=""):
     with cluster.connect() as connection:
-        return outcome(connection, "SELECT v FROM t").sqlstate == "55000"
+        read = outcome(connection, "SELECT v FROM t")
+    return read.sqlstate == "55000" and reason in read.message
 
 
 @pytest.mark.parametrize(
@@ -98,7 +99,7 @@ def test_a_value_that_format_30_has_stored_unchecked_is_withheld(launch, mock, f
         cluster.kill()
     cluster.start()
     assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
-    until(lambda: is_withheld(cluster), "the column is withheld")
+    until(lambda: is_withheld(cluster, "didn't check"), "the column is withheld")
     cluster.sql("ALTER TABLE t SET (partial_columns = 'v')")
     assert topic.rows() == stored
 
@@ -135,3 +136,50 @@ def test_a_column_of_format_30_without_a_doubtful_value_stays_readable(launch, m
     patiently(cluster.sql, "FLUSH")
     until(lambda: not is_withheld(cluster), "the column has been found to be right")
     assert topic.rows() == stored
+
+
+@pytest.mark.parametrize(
+    "type, schema, first, later, is_doubtful",
+    [
+        ("float8[]", FLOATS, None, [1.5], True),
+        ("interval", DURATION, MONTH_MICROS, None, True),
+        ("interval", DURATION, None, None, False),
+    ],
+    ids=["a null array", "an interval", "no interval"],
+)
+def test_a_stored_row_decides_what_the_last_messages_leave_open(launch, mock, type, schema, first, later, is_doubtful):
+    events = Debezium(v=schema)
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=2), mock, format="debezium-json")
+        topic.follow(f"id int PRIMARY KEY, v {type}")
+        topic.send(*(events.at(id).insert(id=id, v=later if id > 1 else first) for id in range(1, 1003)), partition=1)
+        cluster.kill()
+    for broker in 1, 2, 3:
+        mock.set_up(broker, False)
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    assert is_withheld(cluster, "is being checked")
+    for broker in 1, 2, 3:
+        mock.set_up(broker, True)
+    until(lambda: not is_withheld(cluster, "is being checked"), "the column has been checked")
+    assert is_withheld(cluster) == is_doubtful
+
+
+def test_a_table_that_skips_rejects_gets_one_for_each_doubt_and_column(cluster, mock):
+    topic = Topic(cluster, mock, format="debezium-json", on_error="skip")
+    topic.follow("id int PRIMARY KEY, a int, b int")
+    topic.send(*(BARE.at(id).insert(id=id, a=7, b=None) for id in range(1, 51)))
+    topic.send(*(BARE.at(id).insert(id=id, a=7, b=8) for id in range(51, 101)))
+    assert len(topic.rows()) == 100
+    reasons = [reason for (reason,) in cluster.sql("SELECT reason FROM t_rejected ORDER BY reason")]
+    assert [reason.split('"')[1] for reason in reasons] == ["a", "b"]
+
+
+def test_without_schemas_a_document_may_be_a_default_too(cluster, mock):
+    topic = Topic(cluster, mock, format="debezium-json", field_aliases="x=doc.x")
+    topic.follow("id int PRIMARY KEY, x int")
+    topic.send(BARE.at(1).insert(id=1, doc='{"x": 5}'))
+    with refused("22000", "replace_null_with_default = 'false'"):
+        topic.rows()
+    cluster.sql("ALTER TABLE t SET (replace_null_with_default = 'false')")
+    assert topic.rows() == [(1, 5)]

@@ -129,3 +129,37 @@ def test_an_added_column_lacks_the_older_values_of_a_field_that_an_alias_has_tak
     with refused("55000", "REFRESH TABLE"):
         cluster.sql("SELECT amount FROM t")
     assert cluster.sql("REFRESH TABLE t", "SELECT * FROM t") == [(1, 3, 3)]
+
+
+def test_an_added_column_lacks_the_older_values_of_an_alias_that_is_gone(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="total=amount")
+    topic.follow("id int, total int")
+    topic.send({"id": 1, "amount": 3})
+    cluster.sql("ALTER TABLE t RESET (field_aliases)", "ALTER TABLE t ADD amount int")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT amount FROM t")
+    assert cluster.sql("SELECT total FROM t") == [(3,)]
+
+
+@pytest.mark.parametrize("path", ["$.position.lat", "/position/lat", "$['position']['lat']"])
+def test_a_table_of_format_30_with_another_notation_opens_and_is_told_the_right_one(launch, mock, path):
+    quoted = path.replace("'", "''")
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, field_aliases=f"lat={quoted}")
+        topic.follow("id int, lat float8")
+        cluster.kill()
+    cluster.start()
+    topic.send({"id": 1})
+    assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
+    with refused("22023", "'lat=position.lat'"):
+        cluster.sql(f"ALTER TABLE t SET (field_aliases = 'lat={quoted}')")
+
+
+def test_a_dropped_column_leaves_the_partial_ones(cluster, mock):
+    topic = Topic(cluster, mock, partial_columns="v, w")
+    topic.follow("id int, v int, w int")
+    topic.send({"id": 1, "v": 3})
+    cluster.sql("ALTER TABLE t DROP v", "ALTER TABLE t ADD v int")
+    assert "partial_columns = 'w'" in cluster.value("SHOW CREATE TABLE t")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT v FROM t")

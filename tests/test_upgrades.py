@@ -305,7 +305,7 @@ def await_exit(pids, folder):
     "SEAMLINE_RELEASED" not in os.environ, reason="set SEAMLINE_RELEASED to an earlier release's binary"
 )
 @pytest.mark.parametrize("on_bucket", [False, True], ids=["folder", "bucket"])
-def test_an_upgrade_in_place_needs_no_manual_step(stack, reference, monkeypatch, on_bucket):
+def test_an_upgrade_in_place_keeps_rows_sources_and_sinks(stack, reference, monkeypatch, on_bucket):
     world = stack.enter_context(upstreams(contents.MESSAGES, contents.UPSTREAM))
     flags = stack.enter_context(Bucket()).flags() if on_bucket else {}
     with monkeypatch.context() as earlier:

@@ -10,3 +10,4 @@
 - **Cost.** A batch with a new name waits for one commit. After the upgrade, each added column needs one of the remedies.
 - **Tests.** `test_a_column_whose_field_was_left_unread_fails_until_it_is_filled_or_accepted`,
   `test_more_unread_fields_than_are_kept_put_only_later_columns_in_doubt`.
+- **Other forms.** A field that an alias had taken was never unread, so a column that was added under its name served NULL. And `partial_columns` outlived a dropped column, and so accepted the NULLs of a later one of that name. Tests are in `test_kafka_paths.py`.

@@ -6,3 +6,4 @@
 - **Of the same kind.** An alias that named another column's field was ignored, and now works. These had no effect, and are refused: `truncated_at` without Debezium's events, `unavailable_value` without a key,
   an unknown column in `partial_columns`, an empty alias, and a unit or a mode for a column whose type has none.
 - **Tests.** `test_kafka_paths.py`, `test_declarations_that_do_not_fit_the_table_are_refused`.
+- **Other notations.** `$.position.lat`, `/position/lat` and `points[0].lat` gave NULL too, and are refused by `CREATE` and `SET`.

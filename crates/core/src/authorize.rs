@@ -89,6 +89,7 @@ impl Rights<'_> {
             | Command::AdoptSources
             | Command::SetSourceSettings(..)
             | Command::NoteUnreadFields(..)
+            | Command::EndColumnCheck(..)
             | Command::SetSourceState(..)
             | Command::Recopy(..)
             | Command::Retype(..)

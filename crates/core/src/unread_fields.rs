@@ -15,6 +15,8 @@ const MAX_NAMES: usize = 256;
 const MAX_NAME_CHARS: usize = 64;
 /// The name that stands for any field.
 const ANY: &str = "";
+/// What the name of an [unchecked](UnreadFields::withhold_until_checked) column's entry begins with. No field's has capitals.
+const UNCHECKED: &str = "UNCHECKED ";
 
 /// For each field, by its name in lower case: the index of the first column that some message with it had no field for. A column
 /// before that has had its value under another name.
@@ -58,6 +60,21 @@ impl UnreadFields {
         if !name.is_empty() {
             self.0.entry(folded(name)).and_modify(|first| *first = column.min(*first)).or_insert(column);
         }
+    }
+
+    /// Has reads of the column at this index fail until the connector has looked for an earlier release's false values in it.
+    pub fn withhold_until_checked(&mut self, column: usize) {
+        self.0.insert(format!("{UNCHECKED}{column}"), column);
+    }
+
+    /// The indices of those columns.
+    pub fn unchecked(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().filter(|(name, _)| name.starts_with(UNCHECKED)).map(|(_, &column)| column)
+    }
+
+    /// Takes note that they have all been checked.
+    pub fn end_check(&mut self) {
+        self.0.retain(|name, _| !name.starts_with(UNCHECKED));
     }
 
     /// Adds all of `other`, which were found when the table had so many `columns`. Returns whether any is news.

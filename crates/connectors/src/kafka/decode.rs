@@ -11,7 +11,7 @@ use seamline_core::unread_fields::UnreadFields;
 use seamline_core::write::{Replay, RowSizes};
 use seamline_sql::{Target, Type};
 
-use super::format::{Effect, Expectation, Findings, History, Interpreter, Reason, UsedSchema};
+use super::format::{Doubt, Effect, Expectation, Findings, History, Interpreter, Reason, UsedSchema};
 use super::message::Message;
 use super::omitted::{Dependent, Incomplete};
 use super::reject::Reject;
@@ -46,7 +46,9 @@ pub struct Decoded {
     /// Those of its rows' messages that the catalog may lack.
     pub unread_fields: UnreadFields,
     /// The columns for which some message had a value that may be false.
-    pub doubted: BTreeSet<usize>,
+    pub doubted: BTreeSet<(Doubt, usize)>,
+    /// The columns for which some message had an interval.
+    pub intervals: BTreeSet<usize>,
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
     pub awaits_new_key: bool,
     pub repeats_deletion: bool,
@@ -70,7 +72,8 @@ pub struct Decoder {
     rejected: Vec<(Origin, Reason)>,
     /// With the number of the message that has them.
     unread_fields: Vec<(usize, UnreadFields)>,
-    doubted: BTreeSet<usize>,
+    doubted: BTreeSet<(Doubt, usize)>,
+    intervals: BTreeSet<usize>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
     numeric_columns: Vec<usize>,
@@ -94,6 +97,7 @@ impl Decoder {
                 target.relation.merges_partitions(),
             )?,
             doubted: BTreeSet::new(),
+            intervals: BTreeSet::new(),
             expectations: BTreeMap::new(),
             truncates: false,
             ignores_truncations: false,
@@ -139,7 +143,8 @@ impl Decoder {
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
-        let Findings { lsn, expectation, unread_fields, doubted } = findings;
+        let Findings { lsn, expectation, unread_fields, doubted, intervals } = findings;
+        self.intervals.extend(intervals);
         self.doubted.extend(doubted);
         let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
@@ -237,6 +242,7 @@ impl Decoder {
             expectations,
             unread_fields,
             doubted: take(&mut self.doubted),
+            intervals: take(&mut self.intervals),
             awaits_new_key,
             repeats_deletion,
             schemas: self.interpreter.take_used_schemas(),

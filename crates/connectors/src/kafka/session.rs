@@ -119,6 +119,9 @@ impl Session<'_> {
         let (job, own, merges) = (self.job, self.ownership(), self.relation.merges_partitions());
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
+        if own(0) {
+            self.end_column_check(&snapshot, &offsets).await?;
+        }
         offsets.retain(|&partition, _| own(partition));
         self.check_upgraded(&snapshot, &offsets).await?;
         let mut rejects = self.rejects(snapshot, &offsets).await?;
@@ -235,8 +238,22 @@ impl Session<'_> {
             return Ok(());
         }
         let decoder = self.decoder(offsets)?;
-        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &unchecked);
+        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &unchecked, &[]);
         self.note_unread_fields(&Reread::run(snapshot.clone(), self.target(), &self.settings, find).await?).await
+    }
+
+    /// Decides on the columns that the upgrade has withheld for their types alone. The `offsets` are those of all partitions.
+    async fn end_column_check(&self, snapshot: &Arc<dyn Snapshot>, offsets: &LastReads) -> Result<()> {
+        let source = snapshot.catalog().get(self.table).and_then(|table| table.source.as_ref());
+        let unread = source.and_then(|source| source.unread_fields.as_ref());
+        let unchecked = Vec::from_iter(unread.into_iter().flat_map(UnreadFields::unchecked));
+        if unchecked.is_empty() {
+            return Ok(());
+        }
+        let (decoder, offsets) = (self.decoder(offsets)?, offsets.clone());
+        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets, &unchecked);
+        let doubted = Reread::run(snapshot.clone(), self.target(), &self.settings, find).await?;
+        self.amend_fields(Command::EndColumnCheck(self.table, doubted)).await
     }
 
     /// Tells whether a partition is this worker's.
@@ -288,8 +305,12 @@ impl Session<'_> {
         if unread_fields.is_empty() {
             return Ok(());
         }
+        self.amend_fields(Command::NoteUnreadFields(self.table, unread_fields.clone())).await
+    }
+
+    /// Has a command about unread fields carried out. If the table has changed, it waits for the session to be replaced.
+    async fn amend_fields(&self, command: Command) -> Result<()> {
         let premises = [Premise::columns, Premise::refreshes].map(|premise| premise(self.table, self.relation));
-        let command = Command::NoteUnreadFields(self.table, unread_fields.clone());
         match self.job.source_writer.amend(command.bound(Binding::from_iter(premises))).await {
             Err(error) if error.state == SqlState::CONFLICT => pending().await,
             noted => noted,

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use seamline_core::catalog::{ColumnChange, Definition, Relation};
 use seamline_core::source::{Slot, Source, SourceState, rejects_of};
-use seamline_core::unread_fields::UnreadFields;
+use seamline_core::unread_fields::{PARTIAL_COLUMNS, UnreadFields};
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
 /// As many as PostgreSQL allows, which also counts those that have been dropped.
@@ -57,7 +57,11 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
     match change {
         ColumnChange::Add { column, missing, .. } => {
             check_free(&table, &column.name)?;
-            if table.evolution.dropped_names.contains(&column.name) {
+            let is_alias = |(_, alias): (&str, &str)| alias.to_lowercase() == column.name.to_lowercase();
+            // Its field may have gone to another column, and so was never noted as unread.
+            if table.evolution.dropped_names.contains(&column.name)
+                || table.source.iter().any(|source| source.pairs("field_aliases").any(is_alias))
+            {
                 let mut fields = UnreadFields::default();
                 fields.insert(&column.name, table.columns.len(), table.columns.len());
                 definitions.extend(note_unread_fields(id, &table, &fields));
@@ -79,6 +83,7 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
             // Without a name, an index stays for just as long as views read it.
             definitions
                 .extend(indexes_by(catalog, id, index).into_iter().map(|it| Definition::Rename(it, String::new())));
+            definitions.extend(forget_partial_column(id, &table, &column));
             table.drop_column(index);
         }
         ColumnChange::Widen { from, to } => {
@@ -129,6 +134,24 @@ pub(super) fn note_unread_fields(id: RelationId, table: &Relation, fields: &Unre
     Some(Definition::SetSource(id, source))
 }
 
+/// The same, which also ends the check of the columns that an upgrade has left unchecked.
+pub(super) fn end_column_check(id: RelationId, table: &Relation, fields: &UnreadFields) -> Option<Definition> {
+    let mut source = table.source.clone()?;
+    let unread = source.unread_fields.as_mut()?;
+    unread.end_check();
+    unread.extend(fields, table.columns.len());
+    Some(Definition::SetSource(id, source))
+}
+
+/// The definition that takes a column out of [`PARTIAL_COLUMNS`], which would otherwise accept the NULLs of a later one of its name.
+fn forget_partial_column(id: RelationId, table: &Relation, column: &str) -> Option<Definition> {
+    let mut source = table.source.clone().filter(|source| source.list(PARTIAL_COLUMNS).any(|it| it == column))?;
+    let others = Vec::from_iter(source.list(PARTIAL_COLUMNS).filter(|&it| it != column)).join(", ");
+    source.options.retain(|(name, _)| name != PARTIAL_COLUMNS);
+    source.options.extend((!others.is_empty()).then(|| (PARTIAL_COLUMNS.into(), others)));
+    Some(Definition::SetSource(id, source))
+}
+
 /// The definitions that put the source `new` in the place of `old`.
 pub(super) fn alter_source(
     catalog: &Catalog,
@@ -147,6 +170,10 @@ pub(super) fn alter_source(
         let earlier = Vec::from_iter(old.pairs("field_aliases"));
         let added = Vec::from_iter(new.pairs("field_aliases").filter(|alias| !earlier.contains(alias)));
         table.withhold_aliased(&added, &earlier, &mut unread);
+        // No column that is added later has had the field of an alias that is gone by then.
+        for (_, alias) in earlier.iter().filter(|&alias| new.pairs("field_aliases").all(|kept| kept != *alias)) {
+            unread.insert(alias, table.columns.len(), table.columns.len());
+        }
         new.unread_fields = Some(unread);
     }
     let mut definitions = Vec::new();

@@ -172,6 +172,10 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             let definition = catalog.get(id).and_then(|table| alter::note_unread_fields(id, table, &fields));
             Ok((Vec::from_iter(definition), Outcome::default()))
         }
+        Command::EndColumnCheck(id, fields) => {
+            let definition = catalog.get(id).and_then(|table| alter::end_column_check(id, table, &fields));
+            Ok((Vec::from_iter(definition), Outcome::default()))
+        }
         Command::Retype(id, column, sql_type) => {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some() && column < table.columns.len());
             Ok((Vec::from_iter(exists.then_some(Definition::Retype(id, column, sql_type))), Outcome::default()))

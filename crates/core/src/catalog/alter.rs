@@ -90,13 +90,21 @@ impl Relation {
         let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
         let name = &*own.name;
         let mut fields = source.pairs("field_aliases").filter(|it| it.0 == name).map(|it| it.1).chain([name]);
+        let is_filled = fields.all(|field| unread.first_column(field) > column);
         if name.is_empty()
-            || fields.all(|field| unread.first_column(field) > column)
+            || is_filled && unread.unchecked().all(|it| it != column)
             || source.list(PARTIAL_COLUMNS).chain(source.list("ignored_columns")).any(|accepted| accepted == name)
         {
             return Ok(());
         }
         let accepted = Vec::from_iter(source.list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
+        if is_filled {
+            return Err(crate::SqlState::NOT_READY.error(format!(
+                "column \"{name}\" of table \"{}\" is being checked for false values that an earlier release may have stored, \
+                 which needs the topic's brokers. To accept its rows unchecked, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",
+                self.name
+            )));
+        }
         let refresh = if source.attached.is_none() { " REFRESH TABLE fills it in." } else { "" };
         Err(crate::SqlState::NOT_READY.error(format!(
             "column \"{name}\" of table \"{}\" is NULL in older rows whose messages may have had a value for it, or has \

@@ -54,8 +54,10 @@ fn withhold_doubtful_columns(table: &mut Relation) {
             && !column.not_null
             && !table.has_option("replica_identity", "full")
             && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
-        if is_unrecorded || has_events && (may_lack_months || may_lack_arrays) {
+        if is_unrecorded {
             unread.withhold(name, index);
+        } else if has_events && !name.is_empty() && (may_lack_months || may_lack_arrays) {
+            unread.withhold_until_checked(index);
         }
     }
     table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);

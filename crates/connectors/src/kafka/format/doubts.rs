@@ -70,8 +70,14 @@ impl Producer {
     ) -> BTreeMap<Doubt, Vec<usize>> {
         let (is_debezium, mut doubts) = (self.is_debezium || history.is_from_debezium, BTreeMap::<_, Vec<_>>::new());
         for (column, own @ Column { ty, declared, .. }) in row.columns().all.iter().enumerate() {
+            let may_be_default = is_debezium && self.replaces_nulls && own.is_nullable;
             let doubt = match row.presence(column) {
-                _ if declared.is_ignored || row.is_in_document(column) => None,
+                _ if declared.is_ignored => None,
+                // No converter has touched what is inside a document, but the whole of it may be a default.
+                Presence::Value if row.is_in_document(column) => {
+                    (may_be_default && !row.has_schema()).then_some(Doubt::Default)
+                }
+                _ if row.is_in_document(column) => None,
                 Presence::Null if is_debezium => self.of_null(row, column, is_whole, history),
                 Presence::Null => {
                     let was_large = self.omits_values && ty.element().is_some() && history.large.contains(&column);
@@ -82,10 +88,7 @@ impl Producer {
                     (is_due && may_be_left_out(column)).then_some(Doubt::LeftOut)
                 }
                 Presence::Value if may_have_lost_months(row, column, is_debezium) => Some(Doubt::Months),
-                Presence::Value => {
-                    let is_hidden = is_debezium && self.replaces_nulls && row.field(column).is_none();
-                    (is_hidden && own.is_nullable).then_some(Doubt::Default)
-                }
+                Presence::Value => (may_be_default && row.field(column).is_none()).then_some(Doubt::Default),
                 Presence::Omitted => None,
             };
             doubt.into_iter().for_each(|doubt| doubts.entry(doubt).or_default().push(column));
@@ -126,6 +129,11 @@ fn may_have_lost_months(row: &Object, column: usize, is_debezium: bool) -> bool 
 }
 
 impl Doubt {
+    /// Whether the value in doubt is stored as NULL.
+    pub fn is_of_null(self) -> bool {
+        !matches!(self, Self::Months | Self::Default)
+    }
+
     /// Why a row is rejected that has this doubt about the columns with these names.
     pub fn reason(self, names: &[&str]) -> Reason {
         const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";

@@ -1,5 +1,7 @@
 //! Takes a message apart as its table's format says, and turns it into rows.
 
+use std::collections::BTreeSet;
+
 use seamline_core::unread_fields::UnreadFields;
 use seamline_sql::{Target, Type};
 use serde::{Deserialize, Serialize};
@@ -8,7 +10,7 @@ use super::binary::{self, Buffer, Schemas, Serialization, UsedSchema};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
-use super::doubts::Producer;
+use super::doubts::{Doubt, Producer};
 use super::expectation::{Expectation, Expectations};
 use super::history::History;
 use super::json;
@@ -42,8 +44,10 @@ pub struct Findings {
     pub expectation: Option<Expectation>,
     /// Those that haven't been [noted](Interpreter::note_unread_fields).
     pub unread_fields: UnreadFields,
-    /// The columns for which it has a value that may be false.
-    pub doubted: Vec<usize>,
+    /// The columns for which it has a value that may be false, in the order of their doubts.
+    pub doubted: Vec<(Doubt, usize)>,
+    /// The columns for which it has an interval.
+    pub intervals: Vec<usize>,
 }
 
 /// Gives one table's messages their meaning.
@@ -53,6 +57,8 @@ pub struct Interpreter {
     producer: Producer,
     /// Whether the table is read beside its rejects.
     skips_rejects: bool,
+    /// The doubts about columns of such a table for which it has left a reject. One stands for all later rows.
+    reported: BTreeSet<(Doubt, usize)>,
     expectations: Expectations,
     /// Whether the last event's headers allow that it is half of a change of key.
     may_be_half: bool,
@@ -99,7 +105,15 @@ impl Interpreter {
         let (events, skips_rejects) =
             (Events::new(history, has_all_partitions), !target.relation.is_blocked_by_rejects());
         let expectations = Expectations::new(identity, may_lack_rows);
-        Ok(Self { parser, events, producer, skips_rejects, expectations, may_be_half: false })
+        Ok(Self {
+            parser,
+            events,
+            producer,
+            skips_rejects,
+            reported: BTreeSet::new(),
+            expectations,
+            may_be_half: false,
+        })
     }
 
     /// Fails if the schema registry couldn't be asked. Messages may then have been rejected for no fault of theirs.
@@ -174,10 +188,24 @@ impl Interpreter {
             }
         };
         let has_rows = effect.is_ok() && rows.len() > rows_before;
-        let effect = match has_rows.then(|| parsed.doubt(&self.producer, &self.events.history, findings)).flatten() {
-            // Rejecting the row would lose it, as the table is read without it.
-            Some(reason) if self.skips_rejects => Ok(Effect::Doubt(stored_in_doubt(&reason))),
-            Some(reason) => Err(reason),
+        if has_rows {
+            parsed.find_doubts(&self.producer, &self.events.history, findings);
+        } else if matches!(effect, Ok(Effect::Truncation)) {
+            self.reported.clear();
+        }
+        let mut unreported = findings.doubted.iter().filter(|it| !self.reported.contains(it)).peekable();
+        let effect = match unreported.peek().copied().zip(parsed.new_row()) {
+            Some((&(doubt, _), row)) => {
+                let doubted = Vec::from_iter(unreported.filter(|it| it.0 == doubt).copied());
+                let reason = doubt.reason(&Vec::from_iter(doubted.iter().map(|it| &*row.columns().all[it.1].name)));
+                if self.skips_rejects {
+                    // Rejecting the row would lose it, as the table is read without it.
+                    self.reported.extend(doubted);
+                    Ok(Effect::Doubt(stored_in_doubt(&reason)))
+                } else {
+                    Err(reason)
+                }
+            }
             None => effect,
         };
         effect.map_err(|reason| if is_new_key { format!("{IN_KEY_CHANGE}{reason}") } else { reason })
@@ -234,9 +262,10 @@ impl<'a> Parsed<'a> {
         })
     }
 
-    /// The reason to doubt its new row, if it has one with a value that may be false.
-    fn doubt(&self, producer: &Producer, history: &History, findings: &mut Findings) -> Option<Reason> {
-        let (row, event) = (self.new_row()?, if let Self::Event(event) = self { Some(event) } else { None });
+    /// Notes the values of its new row that may be false.
+    fn find_doubts(&self, producer: &Producer, history: &History, findings: &mut Findings) {
+        let Some(row) = self.new_row() else { return };
+        let event = if let Self::Event(event) = self { Some(event) } else { None };
         let columns = &row.columns().all;
         // Other databases' connectors, whose events have no `lsn`, may leave out a field that is NULL.
         let may_be_left_out = |column: usize| {
@@ -245,9 +274,9 @@ impl<'a> Parsed<'a> {
             event.is_none_or(is_of_postgres) && !history.has_seen(column)
         };
         let doubts = producer.doubts(row, event.is_some_and(|it| it.op == "r"), may_be_left_out, &history.arrays);
-        findings.doubted.extend(doubts.values().flatten());
-        let names = |doubted: &[usize]| Vec::from_iter(doubted.iter().map(|&column| &*columns[column].name));
-        doubts.iter().map(|(doubt, doubted)| doubt.reason(&names(doubted))).next()
+        findings.doubted.extend(doubts.into_iter().flat_map(|(doubt, all)| all.into_iter().map(move |it| (doubt, it))));
+        let has_interval = |&it: &usize| columns[it].ty == Type::Interval && row.presence(it) == Presence::Value;
+        findings.intervals.extend((0..columns.len()).filter(has_interval));
     }
 
     fn new_row(&self) -> Option<&Object<'_>> {

@@ -27,6 +27,7 @@ mod value;
 
 pub use self::binary::{Digests, Recheck, Serialization, UsedSchema};
 pub use self::debezium::{Effect, IN_KEY_CHANGE};
+pub use self::doubts::Doubt;
 pub use self::expectation::Expectation;
 pub use self::history::History;
 pub use self::interpreter::{Findings, Format, Interpreter};

@@ -198,6 +198,10 @@ impl Object<'_> {
         self.schema.field(column)
     }
 
+    pub fn has_schema(&self) -> bool {
+        !self.schema.fields.is_empty()
+    }
+
     pub fn is_number(&self, column: usize) -> bool {
         self.values[column].1.starts_with(|first: char| first == '-' || first.is_ascii_digit())
     }

@@ -7,6 +7,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_sql::Type;
 
+use super::path;
 use super::position::Position;
 use crate::options::{Options, invalid};
 
@@ -99,6 +100,9 @@ impl Declarations {
             return Err(invalid("the option \"field_aliases\" is a list of column=field"));
         } else if table.key().is_empty() && option(table, "unavailable_value").is_some() {
             return Err(invalid("the option \"unavailable_value\" needs a table with a PRIMARY KEY; remove it"));
+        }
+        for (column, alias) in items(table, "field_aliases").filter_map(|item| item.rsplit_once('=')) {
+            path::check_notation(column.trim(), alias.trim()).map_err(invalid)?;
         }
         for name in ["time_unit", "decimal_mode", "binary_mode"] {
             for (column, _) in items(table, name).filter_map(|item| item.rsplit_once('=')) {
