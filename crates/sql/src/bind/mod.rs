@@ -602,6 +602,7 @@ impl<'a> Binder<'a> {
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
         self.tells_epoch |= binder.tells_epoch;
+        *self.clock_readings.get_mut() += binder.clock_readings.get();
         self.needs_to_see.extend(binder.needs_to_see);
         bound
     }
