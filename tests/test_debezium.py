@@ -319,7 +319,7 @@ def test_a_null_is_doubted_by_its_type_upstream(stack, upstream, start, cluster,
     for at in order:
         values = ", ".join([*small[:at], samples[at][2], *small[at + 1 :]])
         changes += [f"INSERT INTO t VALUES ({at}, 0, {values})", f"UPDATE t SET n = 1 WHERE id = {at}"]
-    *reasons, _ = rejects_after(cluster, upstream, *changes)
+    reasons = rejects_after(cluster, upstream, *changes)
     assert [int(re.search(r'column "c(.)": .* may not be NULL', reason)[1]) for reason in reasons] == order
 
 

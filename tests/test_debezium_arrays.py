@@ -140,7 +140,7 @@ def test_a_table_that_skips_rejects_loses_no_update_to_a_doubt(follow, type, lar
     table = follow(on_error="skip", type=type)
     table.send(BARE.at(1).insert(id=1, a=large), BARE.at(2).update(id=1, a=None), BARE.at(3).update(id=1, a=None))
     assert table.rows() == [(1, None)]
-    reason, _ = table.reasons()
+    [reason] = table.reasons()
     assert "was stored" in reason and "replica_identity = 'full'" in reason and reason.endswith("bigint[]")
 
 

@@ -30,7 +30,7 @@ pub fn check_whole(record: &impl Record) -> Result<(), Reason> {
 
 /// What a doubt says in a table that skips rejects, and so stores the row lest it be lost.
 pub fn stored_in_doubt(doubt: &str) -> Reason {
-    format!("this row and later ones like it are stored as they came; delete this reject once they are right: {doubt}")
+    format!("the row was stored as it came, as later ones will be; delete this reject once they are right: {doubt}")
 }
 
 /// Why a row is rejected whose value for this column can't be had.
