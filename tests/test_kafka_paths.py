@@ -4,6 +4,7 @@ import json
 from datetime import date
 from decimal import Decimal
 
+import psycopg
 import pytest
 
 from harness import patiently, refused
@@ -105,3 +106,60 @@ def test_the_nulls_that_format_30_has_stored_for_a_path_are_withheld(launch, moc
     with refused("55000", "REFRESH TABLE"):
         patiently(cluster.sql, "SELECT * FROM v")
     assert cluster.sql("REFRESH TABLE t", "SELECT * FROM v") == [(1.5,)]
+
+
+@pytest.mark.parametrize("path", ["$.position.lat", "/position/lat", "points[0].lat"])
+def test_a_path_in_another_notation_is_followed_or_refused(cluster, mock, path):
+    topic = Topic(cluster, mock, field_aliases=f"lat={path}")
+    try:
+        topic.follow("id int, lat float8")
+        topic.send({"id": 1, "position": {"lat": 1.5}, "points": [{"lat": 1.5}]})
+        rows = topic.rows()
+    except psycopg.Error as error:
+        assert "field_aliases" in str(error)
+    else:
+        assert rows == [(1, 1.5)]
+
+
+def test_an_added_column_lacks_the_older_values_of_a_field_that_an_alias_has_taken(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="total=amount")
+    topic.follow("id int, total int")
+    topic.send({"id": 1, "amount": 3})
+    cluster.sql("ALTER TABLE t ADD amount int")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT amount FROM t")
+    assert cluster.sql("REFRESH TABLE t", "SELECT * FROM t") == [(1, 3, 3)]
+
+
+def test_an_added_column_lacks_the_older_values_of_an_alias_that_is_gone(cluster, mock):
+    topic = Topic(cluster, mock, field_aliases="total=amount")
+    topic.follow("id int, total int")
+    topic.send({"id": 1, "amount": 3})
+    cluster.sql("ALTER TABLE t RESET (field_aliases)", "ALTER TABLE t ADD amount int")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT amount FROM t")
+    assert cluster.sql("SELECT total FROM t") == [(3,)]
+
+
+@pytest.mark.parametrize("path", ["$.position.lat", "/position/lat", "$['position']['lat']"])
+def test_a_table_of_format_30_with_another_notation_opens_and_is_told_the_right_one(launch, mock, path):
+    quoted = path.replace("'", "''")
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, field_aliases=f"lat={quoted}")
+        topic.follow("id int, lat float8")
+        cluster.kill()
+    cluster.start()
+    topic.send({"id": 1})
+    assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
+    with refused("22023", "'lat=position.lat'"):
+        cluster.sql(f"ALTER TABLE t SET (field_aliases = 'lat={quoted}')")
+
+
+def test_a_dropped_column_leaves_the_partial_ones(cluster, mock):
+    topic = Topic(cluster, mock, partial_columns="v, w")
+    topic.follow("id int, v int, w int")
+    topic.send({"id": 1, "v": 3})
+    cluster.sql("ALTER TABLE t DROP v", "ALTER TABLE t ADD v int")
+    assert "partial_columns = 'w'" in cluster.value("SHOW CREATE TABLE t")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT v FROM t")
