@@ -130,13 +130,13 @@ fn has_many_dead_rows(free: &BTreeMap<Layer, Size>, all_rows: u64, sizes: &Sizes
 ///
 /// No two rows of one layer cancel, so one of each pair lies outside the largest. Retractions that a merge has left over
 /// therefore make the next one due only after changes in proportion to its cost.
-fn cancelling_bytes<'a>(layers: impl Iterator<Item = &'a Size>) -> u64 {
-    let (mut retracted, mut all, mut largest) = (0, 0, 0);
-    for &Size { rows, retractions, unpacked_bytes: bytes, .. } in layers {
-        retracted += (bytes as f64 * retractions as f64 / rows as f64) as u64;
-        (all, largest) = (all + bytes, bytes.max(largest));
-    }
-    retracted.min(all - largest)
+fn cancelling_bytes<'a>(layers: impl Iterator<Item = &'a Size> + Clone) -> u64 {
+    let Some(largest) = layers.clone().max_by_key(|layer| layer.unpacked_bytes) else { return 0 };
+    let row_bytes = |layer: &Size| layer.unpacked_bytes as f64 / layer.rows as f64;
+    // An update may retract a wide row beside inserting a narrow one, so a layer's own average can be too low.
+    let retracted = |layer: &Size| (layer.retractions as f64 * row_bytes(layer).max(row_bytes(largest))) as u64;
+    let all: u64 = layers.clone().map(|layer| layer.unpacked_bytes).sum();
+    layers.map(retracted).sum::<u64>().min(all - largest.unpacked_bytes)
 }
 
 /// The tiers that have their fan-in, the smallest first. A `tier` is named by that and by its number.
