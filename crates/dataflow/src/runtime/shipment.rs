@@ -35,6 +35,9 @@ use crate::{Host, Tuning, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
+/// The task that adds up the rows which have come for one arrangement.
+type Merging = BoxFuture<'static, Result<(ArrangementId, Vec<Block>)>>;
+
 /// One receiver's rows of one arrangement, which are to become a layer.
 struct Share {
     receiver: WorkerIndex,
@@ -47,7 +50,7 @@ struct Share {
 /// What an epoch's frames have brought this worker.
 pub(super) struct Delivered {
     /// The tasks that add up the rows which came in the frames.
-    merges: Vec<BoxFuture<'static, Result<(ArrangementId, Vec<Block>)>>>,
+    merges: Vec<Merging>,
     layers: BTreeMap<ArrangementId, Vec<DeliveredLayer>>,
 }
 

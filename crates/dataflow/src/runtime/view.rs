@@ -86,6 +86,9 @@ pub(crate) struct Pass {
     pub time: Duration,
 }
 
+/// The task that stores shipments.
+type Storing = Shared<BoxFuture<'static, Result<Arc<Layers>>>>;
+
 /// Layers in the bucket by their views, each with its receiver.
 pub(crate) type Layers = BTreeMap<RelationId, Vec<(WorkerIndex, ArrangementId, Trace)>>;
 
@@ -97,7 +100,7 @@ pub(crate) struct Shipment {
     /// The rows that are to travel in the frames.
     pub pieces: Vec<Piece>,
     /// While the others are being stored: their bytes, and the task, which it may share with other views' shipments.
-    pub storing: Option<(u64, Shared<BoxFuture<'static, Result<Arc<Layers>>>>)>,
+    pub storing: Option<(u64, Storing)>,
     pub stored: Vec<(WorkerIndex, ArrangementId, Trace)>,
 }
 

@@ -12,6 +12,9 @@ use crate::value::array;
 use crate::value::letters::Ctype;
 use crate::value::rows::{Output, Rows, check_value, reader};
 
+/// A pattern with its flags' letters, and what they compile to.
+type Compiled<'a> = ((&'a str, &'a str), Flags, Regex);
+
 /// Each takes a text, a pattern, and last its flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Patterns {
@@ -69,7 +72,7 @@ impl Patterns {
     ) -> Result<ArrayRef> {
         let [texts, patterns, thirds, letters] =
             [0, 1, 2, rows.0.len() - 1].map(|index| reader::<&str>(&rows.0[index]));
-        let mut last_by_ctype: [Option<((&str, &str), Flags, Regex)>; 2] = [None, None];
+        let mut last_by_ctype: [Option<Compiled>; 2] = [None, None];
         rows.each(|row| {
             let (Some(text), Some(third), Some(source)) = (texts(row), thirds(row), patterns(row).zip(letters(row)))
             else {
