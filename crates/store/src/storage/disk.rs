@@ -343,7 +343,9 @@ impl Read {
             iov_base: buffer.as_mut_ptr().cast(),
             iov_len: extent.len as usize,
         };
-        let targets = Vec::from_iter(self.buffers.iter_mut().zip(&self.extents).map(target));
+        // The kernel refuses a longer list whole.
+        let targets = self.buffers.iter_mut().zip(&self.extents).take(libc::UIO_MAXIOV as usize);
+        let targets = Vec::from_iter(targets.map(target));
         let (file, offset) = (self.file.as_raw_fd(), self.extents[0].offset as libc::off_t);
         // SAFETY: each target is a buffer of its own, with at least that capacity.
         let read = unsafe { libc::preadv2(file, targets.as_ptr(), targets.len() as libc::c_int, offset, flags) };
