@@ -5,17 +5,31 @@ a join would drop, so it was computed after the join, and the join stored every 
 
 ## What each rule gains
 
-`peers/run planner --rows 3000000` has a view for each rule. The figures are of debug builds, with 2 workers of 2 threads and no live load, from one run each on a machine with
-three times as many runnable threads as cores. So the state is telling, the processor time is rough, and the time to ready is left out. "Before" is `7216076e`.
+`peers/run planner --rows 8000000` has a view for each rule, on 2 workers of 2 threads without live load. "Before" is `7216076e`, and "after" `a606d98d`, as release builds, three times in turn on a 32-core EPYC.
+All views were exact. Five other benchmarks shared the disk, which made the seconds until ready vary tenfold, so they are left out.
 
-| rule | view | state, before | after | core-seconds of backfill, before | after |
+| rule | view | MiB of state, before | after | core-seconds of backfill, before | after |
 | --- | --- | --: | --: | --: | --: |
-| more expressions are known not to fail (`scalar/failure`) | `week_before_join` | 25.3 MiB | 0.3 | 0.85 | 0.29 |
-| a key that can fail is computed early (`rel/early_values`) | `month_before_join` | 25.6 | 0.1 | 0.93 | 0.46 |
-| so is an operand | `product_before_join` | 12.1 | 0.02 | 0.61 | 0.19 |
-| sinks share what can fail (`dataflow/output`) | `filter_once` | unchanged | | 7.1 | 2.6 |
-| extremes are taken by join key (`rel/joins/partial_aggregates`) | `extremes_before_join` | 25.5 | 3.0 | 3.0 | 0.33 |
-| members of a `jsonb` are taken early (`rel/extract_early`) | `members_before_join` | 292 | 19 | 1.4 | 1.2 |
+| more expressions are known not to fail (`scalar/failure`) | `week_before_join` | 66 | 0.3 | 2.3, 1.2, 1.5 | 0.59, 0.66, 0.44 |
+| a key that can fail is computed early (`rel/early_values`) | `month_before_join` | 66 | 0.1 | 2.0, 1.5, 1.7 | 0.74, 0.94, 0.68 |
+| so is an operand | `product_before_join` | 31 | 0.03 | 1.3, 1.5, 1.0 | 0.26, 0.31, 0.32 |
+| sinks share what can fail (`dataflow/output`) | `filter_once` | 0.15 | 0.15 | 10.3, 11.6, 8.4 | 3.5, 3.4, 2.8 |
+| extremes are taken by join key (`rel/joins/partial_aggregates`) | `extremes_before_join` | 64 | 4.1 | 3.8, 7.6, 3.5 | 0.35, 0.46, 0.39 |
+| members of a `jsonb` are taken early (`rel/extract_early`) | `members_before_join` | 778 | 51 | 5.0, 4.7, 3.4 | 2.0, 1.8, 1.5 |
+
+## What they cost
+
+Those views were written for the rules. A tester compared some 1,100 others with PostgreSQL, and found no wrong row in a view, but these losses (debug builds, one run each):
+
+| case | before | with the rules | now |
+| --- | --- | --- | --- |
+| early sums where a join key has about one row | 9 MiB | 118, and three times the processor time | only where the sample has 8 rows for each partial group |
+| early extremes with 20 rows for each join key, and few final groups | 0.85 MiB | 65 | only from 128 rows, unless the final groups are about as many |
+| `lpad('x', n)` of 30 MB, in a row that the join drops | no effect | the view failed | a value that may grow is not computed early |
+| `GROUP BY md5(t)` over a join, with groups of one row | 10 MiB | 49 | unchanged |
+| members of a document that contain each other | 96 MiB | 180 | unchanged |
+| deleting the top 3% of 8M rows under four views of extremes over a join | 0.5 s | 3.6 | unchanged |
+| a million unmatched rows on which an early value fails | 0.42 s | 1.7 | unchanged |
 
 ## A month can fail
 

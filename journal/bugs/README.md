@@ -160,6 +160,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A prepared statement gave one column's values under another's name](prepared-with-other-names.md)
 - [A query string that failed kept its `DELETE`](a-failed-string-kept-its-delete.md)
 - [A read after a very large batch took many minutes](pages-of-a-few-rows.md)
+- [A read applied its `LIMIT` to the groups before a window function had seen them](limit-taken-before-a-window.md)
 - [A read that had been refused went on taking memory](refused-read-went-on-growing.md)
 - [A read's `string_agg` tripled its memory without asking](unreserved-copies-of-a-concatenation.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)

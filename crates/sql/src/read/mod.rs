@@ -32,6 +32,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::limit_pushdown_past_window::LimitPushPastWindows;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_optimizer::topk_aggregation::TopKAggregation;
 use datafusion::physical_optimizer::topk_repartition::TopKRepartition;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStream;
@@ -109,6 +110,7 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
         &ProjectionPushdown::new(),
         // These would cut the input of a window to a limit above it, and so drop rows that its frames read.
         &LimitPushPastWindows::new(),
+        &TopKAggregation::new(),
         &TopKRepartition::new(),
     ];
     let mut rules = PhysicalOptimizer::new().rules;

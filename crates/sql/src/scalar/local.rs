@@ -63,7 +63,7 @@ impl Local {
                 let local = zone.clock(at)?;
                 let start = truncate_to(unit, ty, local)?;
                 // A unit below a day keeps to the offset that its instant had.
-                if Unit::named(unit) < Some(Unit::Day) { checked_timestamp(start + at - local) } else { instant(start) }
+                if Unit::named(unit) < Some(Unit::Day) { checked_timestamp(start - local + at) } else { instant(start) }
             }),
             Self::Age => rows.map2(|a: i64, b: i64| match (zone.clock(a)?, zone.clock(b)?) {
                 (earlier, later) if a < b => age_by_clocks(later, earlier).negate(),
