@@ -78,6 +78,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [generation-cost](generation-cost.md) | The cost of a generation |
 | [stragglers](stragglers.md) | Slow workers |
 | [fail-slow](fail-slow.md) | Workers that fail slowly |
+| [slow-workers](slow-workers.md) | each detector against its absence, and one rule that was built and is not in use |
 | [stored-plans](stored-plans.md) | Stored physical plans |
 | [stored-definitions](stored-definitions.md) | stored definitions: bound by reference, shown by probing |
 | [tagged-records](tagged-records.md) | Tagged records |
@@ -167,6 +168,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |
 | [changed-tests](changed-tests.md) | whether the tests that were changed since the first release are as strict |
 | [testers](testers.md) | what independent testers found once those checks were quiet, and the leads that are left |
+| [testers-of-format-31](testers-of-format-31.md) | independent tests of the fixes and the mechanisms that came with format 31 |
 | [testers-of-format-30](testers-of-format-30.md) | independent tests of format 29's code, and of the fixes that came with format 30 |
 | [testers-of-format-29](testers-of-format-29.md) | independent tests of format 28's code, and of the fixes that came with format 29 |
 | [testers-of-format-28](testers-of-format-28.md) | independent tests of the fixes that came with format 28 |

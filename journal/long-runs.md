@@ -89,6 +89,10 @@ On a machine so crowded that those wait for that long, a view that trails gets a
 
 ## Seeds that stopped failing
 
+With format 31, 5640141 fails once more, and is an expected failure again. Its one partition is on a worker with 2 KiB of memory and 40 kB of disk for its cache. A join's catch-up there makes 640 steps in a minute, each of three rows and a dozen reads of the bucket.
+With ten times the limit the view does finish. The other 159 seeds from 5640000 pass. Among the first hundred, the 18 that use a disk cache don't read the bucket more than before the changes to compaction and to second homes, so no regression was found; nor was the cause mended.
+The same changes took the only story with a row that is caught up in chunks out of the first 500 seeds. The suite now also accepts one from its 200 governed seeds, which have it.
+
 Tagged records and the ring gave every seed another history, and 3740041, 5641122, 5640141 and 5705119 began to pass with their bugs unfixed. The first two are now stories about the leader, which don't depend on a seed.
 
 Later changes brought 5640141 back to the same refusal, so it is an expected failure again. Behind a cache of 2 KiB, its idle worker fetched 78 objects 3,459 times in 50 s.

@@ -1,0 +1,43 @@
+# Independent tests of format 31
+
+Six testers, models that had written none of the code, tried each fix and each new mechanism on real processes, on a crowded machine. Three had the fixes of lost rows and leaks, for 10 to 25 minutes each. The others had a mechanism each, for about 30.
+**No tester has seen the corrections that their finds led to.** Each correction has the tester's own test.
+
+## Finds
+
+Most were regressions that the fixes had brought.
+
+| area | find | outcome |
+| --- | --- | --- |
+| [letters](bugs/letters-outside-ascii.md) | a join of own and followed text missed equal words; `COLLATE "C"` broke stored views and key lookups; long lists of words were too complex | fixed |
+| | a column's own `COLLATE "C"` is ignored | stays, as a documented difference |
+| [barriers](security-barriers.md) | a reader's test no longer guarded a view's cast, and ran after its joins, 300 times slower; a view's own cast quoted hidden rows | fixed |
+| | an equality that can fail is no key of a join within a plain view | stays, with an upgrade step |
+| status | the search for a failing row ignored `statement_timeout` | fixed |
+| retention | a session west of the named zone lost its new rows at once | refused |
+| | after a start with all clocks a year behind, new rows expire early, as before | stays, under the requirement on clocks |
+| Kafka | the upgrade withheld right arrays and intervals; other notations of paths gave NULL; `on_error = 'skip'` kept a reject for each message | fixed; a stored alias such as `/a/b` still names a field, not a path |
+| [sinks](sink-ownership.md) | any sink could empty the topic of a dropped one | fixed |
+| files | plain files with UUIDs were taken for Iceberg's | fixed |
+| [stored shipments](stored-shipments.md#what-a-tester-found) | a view never became ready behind a bucket with slow reads | fixed for that case |
+| [compaction](rewritten-state.md) | wide rows that an update made narrow were kept: 38 MB for 2 | fixed: a retraction counts as at least an average row of the largest layer |
+| [planner](early-work.md#what-they-cost) | early aggregates stored up to 75 times more; a dropped row could fail a view | fixed; four smaller costs stay |
+| reads | [a limit came before a window](bugs/limit-taken-before-a-window.md), as in the last release | fixed |
+
+No view lost or doubled a row: not in 13 runs with shipments under faults, nor in some 750 checks of truncated views through 330 faults, nor in 1,100 views of the new plans. No write skew was found in 38 statements in the middle of a serializable query.
+
+## Changed tests
+
+The testers read each test that a fix had replaced. Those that they judged weaker, and that still are:
+
+- No test checks that a right Kafka column from before format 28 stays readable. All such columns now give `55000` until they are refreshed or accepted.
+- The two tests of Debezium's common types declare `replica_identity = 'full'`, so they no longer cover the default with the real connector.
+- An upgrade from the first release has a manual step if its table has rejects.
+- Serializable queries lost three small checks: a truncation that succeeds without a rival, reads by the prefix of a composite key, and the warning that a rollback undoes nothing.
+- The bound on what a hot key's owner is sent in one round is [looser](stored-shipments.md#what-a-tester-found).
+
+Ten marked tests went with their known issues, as each breaks one of the [requirements](../docs/limits.md#requirements).
+
+## A mistake in the builds
+
+To save time, two checkouts got hard links to another's incremental caches. The compiler rewrites some of those files in place, so the checkouts overwrote each other's bitcode, and links failed. Third-party crates can be shared that way; incremental caches can't.
