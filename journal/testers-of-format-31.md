@@ -34,9 +34,12 @@ The testers read each test that a fix had replaced. Those that they judged weake
 - The two tests of Debezium's common types declare `replica_identity = 'full'`, so they no longer cover the default with the real connector.
 - An upgrade from the first release has a manual step if its table has rejects.
 - Serializable queries lost three small checks: a truncation that succeeds without a rival, reads by the prefix of a composite key, and the warning that a rollback undoes nothing.
+- Seed 5640141 of the simulation, which passed in the last release, is [expected to fail again](long-runs.md#seeds-that-stopped-failing), and one rare branch may now come from 700 seeds in place of 500.
+- A tester's test that a column's own `COLLATE "C"` holds was not kept, as that clause is ignored.
 - The bound on what a hot key's owner is sent in one round is [looser](stored-shipments.md#what-a-tester-found).
 
-Ten marked tests went with their known issues, as each breaks one of the [requirements](../docs/limits.md#requirements).
+Ten marked tests went with their known issues, as each breaks one of the [requirements](../docs/limits.md#requirements): two of restored topics, and one each of a damaged offset, slow clocks, a clone, an old copy beneath a mount,
+a partition's row filter, another client's write to a sink's table, other rows under an old offset, and a resent time in another unit.
 
 ## A mistake in the builds
 
