@@ -117,10 +117,10 @@ def test_a_live_sink_keeps_its_topic_under_an_address_that_the_brokers_do_not_gi
     first, second, _ = mock.settings["bootstrap.servers"].split(",")
     alias = first.replace("127.0.0.1", "localhost")
     cluster = with_sink(launch(workers=1), mock, "CREATE TABLE u (id int)", brokers=alias)
-    cluster.sql(other := sink(mock, "u", name="other", brokers=second), FILL)
+    cluster.sql("CREATE SCHEMA staging", other := sink(mock, "u", name="staging.s", brokers=second), FILL)
     await_down(cluster, "of this cluster has taken over its topic")
     topic.await_rows(THREE)
-    for statements in ["DROP SINK other"], ["DROP SINK s", sink(mock, "t", brokers=alias)]:
+    for statements in ["DROP SINK staging.s"], ["DROP SINK s", sink(mock, "t", brokers=alias)]:
         cluster.sql(*statements)
         with refused("22023", "of this cluster"):
             cluster.sql(other)
