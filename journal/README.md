@@ -160,6 +160,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [benchmark](benchmark.md) | how answers are checked and staleness is measured |
 | [past-runs](past-runs.md) | the benchmarks of earlier commits |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes since `586a21a3` cost |
+| [cost-of-format-31](cost-of-format-31.md) | what its changes gain and cost together, against the last release |
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |

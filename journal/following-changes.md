@@ -19,7 +19,8 @@ A commit has about 1,000 small runs, and the fetcher wrote each by itself: a cal
 | The wanted segments are kept up to date from the runs that differ (`store/storage/wanted.rs`) | every segment is sorted and checked | the new ones |
 | A request's segments are written together (`store/storage/fetcher.rs`) | a write for each segment: 1,000 in the test | one for each request: 20 |
 
-The tests count that work. **The gain in time was not measured here.** A commit still costs a comparison of pointers for each arrangement, and a visit to each wanted object, to keep it hot.
+The tests count that work. With 900 views on six workers, a data epoch of 1,000 rows for each cost a worker 262, 250 and 276 ms of processor time in `7216076e`, and 165, 151 and 151 in `1fd737c8`, in turn on a quiet machine.
+That commit has [other changes](cost-of-format-31.md) too, so not all of the gain need be this one's. The goal is 60. A commit still costs a comparison of pointers for each arrangement, and a visit to each wanted object, to keep it hot.
 
 ## Why the cache is as warm as before
 
