@@ -474,8 +474,8 @@ impl Leader {
 
     /// The members and the ownership of the next generation.
     ///
-    /// After a failure or a drain, caches are warm only at the second homes, so nobody else gains partitions. After any other
-    /// handover, they are warm for an even share for each of the `candidates`.
+    /// After a failure or a drain, caches are warm only at the second homes, so nobody else gains partitions, but for the orphans
+    /// of a failure. After any other handover, they are warm for an even share for each of the `candidates`.
     fn assign(&mut self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
         let Some(Commit { members, ownership, .. }) = &self.commit else {
             let ownership = self.placer.first_ownership(self.settings.partitions, &self.roster.names(&candidates));
@@ -487,8 +487,10 @@ impl Leader {
         let is_member = |link: &LinkId| members.contains(&&*self.roster.nodes[link].introduction.name);
         let survivors = Vec::from_iter(candidates.iter().copied().filter(is_member));
         let successors = self.handover.outcome(&candidates);
+        let names = self.roster.names(&survivors);
+        let adopted = || self.placer.adopt_orphans(before, &names, candidates.len()).filter(|_| successors.is_none());
         if (survivors.len() < members.len() || successors.is_none())
-            && let Some(ownership) = self.placer.fail_over(before, &self.roster.names(&survivors))
+            && let Some(ownership) = self.placer.fail_over(before, &names).or_else(adopted)
         {
             return (survivors, ownership);
         }

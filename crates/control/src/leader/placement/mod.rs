@@ -18,6 +18,10 @@ pub(crate) use self::stragglers::{Reweighing, excuse_store_waits};
 use self::stragglers::{Stragglers, Weight};
 use self::zones::Zone;
 
+/// The most even shares that orphans may bring a worker to, as it paces every epoch until the next handover. That allows for the loss
+/// of three neighbours. After a larger one, the whole ring is laid out anew.
+const MAX_ADOPTIVE_SHARES: usize = 2;
+
 /// The names of some workers, in the order of their indexes, and their partitions.
 pub(crate) type Members<'a> = (&'a [&'a str], &'a Ownership);
 
@@ -92,6 +96,18 @@ impl Placer {
 
     /// Shares for the `survivors` in which each has only what it has cached, if there are such. Stragglers shed what they can.
     pub(crate) fn fail_over(&self, before: Members, survivors: &[&str]) -> Option<Ownership> {
+        self.pass_on(before, survivors).and_then(|(ownership, is_warm)| is_warm.then_some(ownership))
+    }
+
+    /// Shares for the `survivors` in which they lack only the orphans, whose owners and second homes are both lost. There are none if
+    /// somebody would have far more than its due among so many `workers`.
+    pub(crate) fn adopt_orphans(&self, before: Members, survivors: &[&str], workers: usize) -> Option<Ownership> {
+        let (ownership, _) = self.pass_on(before, survivors)?;
+        let most = MAX_ADOPTIVE_SHARES * ownership.partition_count().div_ceil(workers);
+        shares((survivors, &ownership)).iter().all(|&share| share <= most).then_some(ownership)
+    }
+
+    fn pass_on(&self, before: Members, survivors: &[&str]) -> Option<(Ownership, bool)> {
         let homes = self.second_homes(before)?;
         ring::fail_over((before.1, &homes), &places_among(before.0, survivors), &self.weights(survivors))
     }

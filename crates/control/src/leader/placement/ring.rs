@@ -9,7 +9,9 @@
 //! Each worker keeps the near halves of its two neighbours' arcs cached, as their *second home*. So the neighbours of a lost
 //! worker can take its arc, and pass some of their own outward at once.
 //!
-//! > A failover gives a partition only to its owner or to its second home.
+//! > A failover gives a partition only to its owner or to its second home, unless it has lost both.
+//!
+//! Such *orphans* come of the loss of two neighbours. They go to the survivors on either side, who alone have anything to fetch.
 //!
 //! Most runs are too small to be fetched in parts, so a worker that follows an owner fetches most of what that writes. That is
 //! why each has two followers, and no more.
@@ -110,16 +112,17 @@ pub(super) fn second_homes(ownership: &Ownership, zones: &[Zone]) -> Vec<WorkerI
 type Passable = BTreeMap<WorkerIndex, Vec<Partition>>;
 
 /// The ownership once some workers are gone, and stragglers have shed what their `weights` don't allow them. `survivors` has the
-/// new index of each old worker that is left. There is none if some partition has lost both its owner and its second home.
+/// new index of each old worker that is left. It comes with whether it is *warm*: that is, has no orphans. There is none if all
+/// partitions are orphans.
 pub(super) fn fail_over(
     (before, homes): (&Ownership, &[WorkerIndex]),
     survivors: &[Option<WorkerIndex>],
     weights: &[Weight],
-) -> Option<Ownership> {
+) -> Option<(Ownership, bool)> {
     let partitions = before.partition_count();
     let home = |partition: Partition| survivors[homes[usize::from(partition)]];
-    let owners = (0..).take(partitions).map(|partition| survivors[before.owner(partition)].or(home(partition)));
-    let mut owners = owners.collect::<Option<Vec<_>>>()?;
+    let warm = Vec::from_iter((0..).take(partitions).map(|it| survivors[before.owner(it)].or(home(it))));
+    let mut owners = nearest(&warm)?;
 
     let mut shares = vec![0; survivors.iter().flatten().count()];
     owners.iter().for_each(|&owner| shares[owner] += 1);
@@ -153,7 +156,20 @@ pub(super) fn fail_over(
             gainers.extend(Some(to).filter(|to| !gainers.contains(to)));
         }
     }
-    Some(Ownership::new(owners))
+    Some((Ownership::new(owners), !warm.contains(&None)))
+}
+
+/// Fills each gap among the `owners` from both of its ends, unless they are all one gap.
+fn nearest(owners: &[Option<WorkerIndex>]) -> Option<Vec<WorkerIndex>> {
+    let first = owners.iter().position(Option::is_some)?;
+    let mut lap = [&owners[first..], &owners[..=first]].concat();
+    let known = Vec::from_iter((0..lap.len()).filter(|&at| lap[at].is_some()));
+    for (&left, &right) in known.iter().zip(&known[1..]) {
+        (left + 1..right).for_each(|at| lap[at] = lap[if at - left <= right - at { left } else { right }]);
+    }
+    lap.pop();
+    lap.rotate_right(first);
+    lap.into_iter().collect()
 }
 
 /// The fewest hops, each of which passes a partition, from `start` to a worker that `is_end`. Empty if there is no such chain.

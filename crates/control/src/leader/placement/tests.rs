@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::*;
@@ -83,6 +84,33 @@ fn two_losses_are_warm_unless_they_are_neighbours() {
         let after = before.without(&[0, other]).unwrap();
         assert!(before.cold_owners(&after).is_empty() && after.has_one_arc_each());
     }
+}
+
+#[test]
+fn the_loss_of_neighbours_leaves_only_their_orphans_to_fetch_and_distant_workers_alone() {
+    for (workers, lost_count) in [(6, 2), (24, 2), (24, 3), (120, 2), (120, 3)] {
+        let (before, share) = (Cluster::new(40 * workers, workers), 40);
+        for first in 0..workers {
+            let is_lost = |worker: &usize| (worker + workers - first) % workers < lost_count;
+            let names = Vec::from_iter((0..workers).filter(|it| !is_lost(it)).map(|it| before.names[it]));
+            let ownership = Placer::new(true).adopt_orphans(before.members(), &names, names.len()).unwrap();
+            let after = Cluster { names, ownership };
+            let case = (workers, lost_count, first);
+            assert_eq!(before.cold_owners(&after).len(), (lost_count - 1) * share, "{case:?}");
+            assert!(after.has_one_arc_each() && 2 * after.largest_share() <= (lost_count + 1) * share, "{case:?}");
+            let moves = before.owners().into_iter().zip(after.owners()).filter(|(old, new)| old != new);
+            assert!(BTreeSet::from_iter(moves.map(|(_, new)| new)).len() <= 10, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn two_survivors_do_not_adopt_the_orphans_of_a_large_loss() {
+    let before = Cluster::new(1024, 24);
+    let adopt = |survivors: &[&str], workers| Placer::new(true).adopt_orphans(before.members(), survivors, workers);
+    assert!(adopt(&before.names[8..], 16).is_none() && adopt(&[], 24).is_none());
+    assert!(adopt(&before.names[..1], 24).is_none(), "the others have been replaced");
+    assert!(adopt(&before.names[..1], 1).is_some());
 }
 
 #[test]
