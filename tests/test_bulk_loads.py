@@ -320,11 +320,26 @@ def test_a_load_appears_whole_or_never_while_nodes_are_killed(launch, folder, vi
         with contextlib.suppress(psycopg.errors.CannotConnectNow):
             assert cluster.sql("SELECT count(*), sum(id) FROM t", worker=2) in (before, after)
     loaded, notices = copying.result()
-    assert loaded == count and (victim == "worker-0" or "read again" in notices[0])
+    assert loaded == count and any("read again" in notice for notice in notices) == (victim == "coordinator-0")
     cluster.kill()
     cluster.start()
     assert patiently(cluster.sql, "SELECT * FROM totals") == cluster.sql("SELECT count(*), sum(id) FROM t") == after
     assert not cluster.sql(STAGING)
+
+
+@pytest.mark.parametrize("columns", ["id int", "id int PRIMARY KEY", "n serial, id int"])
+def test_a_load_goes_on_through_more_restarts_than_it_has_attempts(launch, folder, columns):
+    cluster, count = launch(external=folder, memory="128MiB"), 3_000_000
+    write(folder / "a.parquet", noted(range(count), 100), row_group_size=20_000)
+    cluster.sql(f"CREATE TABLE t ({columns}, note text)")
+    copying, restarts = in_background(run, cluster, f"COPY t (id, note) FROM '{folder}/a.parquet'"), 0
+    until(lambda: cluster.sql(f"{STAGING} AND rows_bytes > 0"), "some rows are staged")
+    while not copying.done() and restarts < 6:
+        cluster.restart(f"worker-{1 + restarts % 2}")
+        restarts += 1
+    assert copying.result() == (count, []) and restarts >= 3
+    assert patiently(cluster.sql, "SELECT count(*), sum(id) FROM t") == [(count, sum(range(count)))]
+    assert not cluster.sql(STAGING) and not cluster.sql("SELECT * FROM seamline.source_offsets")
 
 
 def test_a_cancelled_load_and_one_whose_file_changes_leave_nothing(launch, folder):

@@ -72,8 +72,8 @@ pub enum ToLeader {
     Status(Ticket),
     /// It wants to hand its partitions over.
     Drain,
-    /// How far it has the partitions of a [`FromLeader::Warm`] in its cache. It says so after each fetch that shows anything.
-    Warmed(Ticket, Warmth),
+    /// Whether it has the partitions of a [`FromLeader::Warm`] in its cache, and keeps up with them. It says so after each fetch.
+    Warmed(Ticket, bool),
     /// It would take seconds to fetch what it lacks of the partitions of a [`FromLeader::SecondHome`].
     SecondHomeIsCold,
 }
@@ -128,17 +128,6 @@ pub struct StoreWait {
     pub time: Duration,
     /// What one took on average.
     pub latency: Duration,
-}
-
-/// How far a worker's cache of the partitions that it is to gain can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Warmth {
-    /// It has fetched all of a commit, but by then merges had made more. It may become warm if they pause.
-    Behind,
-    /// It has their runs as of the commit of this epoch.
-    AsOf(Epoch),
-    /// No merge can make it cold: it could fetch all their runs anew in a second.
-    Lasting,
 }
 
 /// A request by which a worker shows that it can use something. It is the same for all, however much each has to do.

@@ -16,7 +16,11 @@ impl Rights<'_> {
             _ if self.is_admin() => Ok(()),
             Command::Flush => Ok(()),
             // No statement names these. They serve a subscription or a write, whose own needs are checked.
-            Command::Retain(..) | Command::AdvanceSerial { .. } | Command::Stage(_) | Command::Load { .. } => Ok(()),
+            Command::Retain(..)
+            | Command::AdvanceSerial { .. }
+            | Command::Stage(_)
+            | Command::StageLoad(_)
+            | Command::Load { .. } => Ok(()),
             Command::Bound(_, command) => self.authorize(command),
             Command::Together(commands) => commands.iter().try_for_each(|command| self.authorize(command)),
             Command::Create { relation, .. } => {

@@ -31,8 +31,6 @@ pub struct Barrier {
     pub takes_all: bool,
     /// Whether any worker holds too much that is not yet stored or merged. All streams then wait, as each feeds all workers.
     pub congested: bool,
-    /// Whether no merge may take effect until a later barrier, as other workers are about to take these runs over.
-    pub pauses_merges: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
     pub definitions: Vec<Definition>,
     /// The trailing views that have caught up, and are to be tried in this epoch.

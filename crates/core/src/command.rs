@@ -106,6 +106,8 @@ pub enum Command {
     },
     /// Adds a staging table or view that is like this one, under a name of its own.
     Stage(Box<Relation>),
+    /// The same for a table that outlasts its generation, for as long as its worker is connected to this leader.
+    StageLoad(Box<Relation>),
     /// Turns a staging view into an ordinary one of its client's.
     Adopt {
         /// The staging view.
@@ -225,7 +227,7 @@ impl Command {
         match self {
             Self::Bound(_, command) => command.created_mut(),
             Self::Create { relation, .. } | Self::Replace(relation) => Some(relation),
-            Self::Stage(relation) => Some(relation),
+            Self::Stage(relation) | Self::StageLoad(relation) => Some(relation),
             _ => None,
         }
     }

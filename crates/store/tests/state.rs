@@ -614,13 +614,16 @@ async fn a_follower_fetches_only_each_commits_own_object() {
     let bucket = Bucket::new(Arc::new(InMemory::new()));
     let [own, follower] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
     let mut state = state_in(&own);
-    state.pause_merges(true);
     for commit in 1..=40 {
+        // An arrangement for each, as a merge would read what has been deleted.
+        let id = ArrangementId { index: commit as _, ..ID };
+        state.create(id, Arc::new(layout()));
         let rows = Vec::from_iter((0..if commit % 3 == 1 { 2_000 } else { 1 }).map(|key| ((key, commit), 1)));
-        state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
+        state.append(id, Epoch(1), Block::pack(&sorted(&rows)));
         let manifest = checkpoint(&mut state).await.manifest;
         let (written, read) = (own.manifest(manifest).await.unwrap(), follower.manifest(manifest).await.unwrap());
-        assert_eq!(read.traces[&ID].bytes_in_bucket(), written.traces[&ID].bytes_in_bucket());
+        let sizes = [read, written].map(|it| Vec::from_iter(it.traces.values().map(|trace| trace.bytes_in_bucket())));
+        assert_eq!(sizes[0], sizes[1]);
         bucket.delete(&bucket.list().await.unwrap()).await.unwrap();
     }
 }

@@ -39,7 +39,7 @@ marks! {
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade
 
-    WritersHeldBack BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
+    WritersHeldBack BatchRepeated StreamFenced StreamResumed StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted DeletedInPart ReadOfLongReplacedObjects
 
@@ -58,7 +58,7 @@ marks! {
 
     ScannerScanned WorkStalled ViewFailed
 
-    Truncated Loaded TableCopied ColumnAdded ColumnWidened ColumnRenamed ColumnDropped Renamed Refreshed RowExpired
+    Truncated Loaded LoadResumed TableCopied ColumnAdded ColumnWidened ColumnRenamed ColumnDropped Renamed Refreshed RowExpired
     RewrittenUnderUnfinishedReader RewrittenUnderTrailingReader AlteredUnderUnfinishedReader AlteredUnderTrailingReader
     SwappedUnderUnfinishedReader SwappedUnderTrailingReader SwappedUnderSeededReader
 }

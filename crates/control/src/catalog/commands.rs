@@ -215,7 +215,7 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
         }
         Command::Truncate { name, restart_identity } => truncate(catalog, &name, restart_identity),
-        Command::Stage(table) => {
+        Command::Stage(table) | Command::StageLoad(table) => {
             let name = temporary_name(catalog, &table.name);
             create(catalog, Relation { name, is_staging: true, expiry: None, ..*table }, false)
         }

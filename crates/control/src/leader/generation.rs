@@ -148,8 +148,6 @@ pub(crate) struct LiveGeneration {
     congested: bool,
     /// Whether the cluster was full then.
     is_full: bool,
-    /// Whether its barriers pause merges, for a handover.
-    pauses_merges: bool,
     /// Whether a handover is under way. The next generation will name other second homes.
     pub(crate) is_handing_over: bool,
     /// Why a worker can't reach a table's source.
@@ -159,6 +157,8 @@ pub(crate) struct LiveGeneration {
     objects_named: u64,
     /// Who has asked for each staging table.
     loaders: BTreeMap<RelationId, Asker>,
+    /// The same for those that [outlast the generation](Command::StageLoad).
+    pub(crate) lasting_loads: BTreeMap<RelationId, Asker>,
     prepared: Option<Prepared>,
 }
 
@@ -191,20 +191,22 @@ impl LiveGeneration {
             committing: None,
             congested: false,
             is_full: false,
-            pauses_merges: false,
             is_handing_over: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
             objects_named: 0,
             loaders: BTreeMap::new(),
+            lasting_loads: BTreeMap::new(),
             prepared: None,
         }
     }
 
-    /// Gives the first barrier these definitions, and ends the bulk loads of earlier generations.
-    pub(crate) fn begin(&mut self, definitions: Vec<Definition>) {
+    /// Gives the first barrier these definitions, and ends the bulk loads of earlier generations, but for the `lasting_loads`.
+    pub(crate) fn begin(&mut self, definitions: Vec<Definition>, mut lasting_loads: BTreeMap<RelationId, Asker>) {
+        lasting_loads.retain(|table, _| self.catalog.get(*table).is_some());
+        (self.loaders, self.lasting_loads) = (lasting_loads.clone(), lasting_loads);
         self.define(definitions);
-        self.define(commands::abandon_loads(&self.catalog, |_| true));
+        self.define(commands::abandon_loads(&self.catalog, |table| !self.loaders.contains_key(&table)));
     }
 
     /// Whether there will be another barrier.
@@ -269,13 +271,6 @@ impl LiveGeneration {
     /// Whether a `FLUSH` waits for the commit in flight.
     pub(crate) fn is_flushing(&self) -> bool {
         self.committing.as_ref().is_some_and(|committing| !committing.contents.flushers.is_empty())
-    }
-
-    /// A pause begins with a commit, whose runs the new owners can then fetch.
-    pub(crate) fn pause_merges(&mut self, are_paused: bool) {
-        if !replace(&mut self.pauses_merges, are_paused) && are_paused {
-            self.commit_for_a_handover();
-        }
     }
 
     /// A busy cluster would pay a data epoch's fixed cost for each such commit, and start the next generation without rest.
@@ -388,7 +383,8 @@ impl LiveGeneration {
             self.cadence.expedite_commit();
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
-        let is_staging = matches!(command.inner(), Command::Stage(_));
+        let is_lasting = matches!(command.inner(), Command::StageLoad(_));
+        let is_staging = is_lasting || matches!(command.inner(), Command::Stage(_));
         let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel_for(&command.binding(), &self.catalog, view)
@@ -401,6 +397,7 @@ impl LiveGeneration {
             if is_staging {
                 self.loaders.retain(|table, _| self.catalog.get(*table).is_some());
                 self.loaders.extend(outcome.relations.iter().map(|table| (*table, asker)));
+                self.lasting_loads.extend(outcome.relations.iter().filter(|_| is_lasting).map(|table| (*table, asker)));
             }
             outcome
         });
@@ -794,7 +791,6 @@ impl LiveGeneration {
             data_epoch,
             takes_all,
             congested,
-            pauses_merges: self.pauses_merges,
             definitions,
             rejoining,
             shed: take(&mut self.shed),

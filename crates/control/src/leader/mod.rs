@@ -98,6 +98,8 @@ pub struct Leader {
     fail_slow: FailSlow,
     /// That of the last generation that has ended.
     recovery: Recovery,
+    /// The staging tables that have outlasted it, and who has asked for each.
+    lasting_loads: BTreeMap<RelationId, Asker>,
     /// As it was last reported.
     pace: Pace,
     /// When the running generation's shares are to be evened out, if a failover has left them uneven.
@@ -147,6 +149,7 @@ impl Leader {
             handover: Handover::default(),
             fail_slow: FailSlow::default(),
             recovery: Recovery::default(),
+            lasting_loads: BTreeMap::new(),
             pace: Pace::default(),
             rebalance_at: None,
             builds: Builds::default(),
@@ -324,8 +327,9 @@ impl Leader {
         if live.links == candidates {
             // If none is fit, all are kept, and must not be left out one by one as they get well.
             self.roster.enlist(candidates, live.terms.generation);
-            if self.rebalance_at.is_none_or(|at| now < at) {
-                return self.handover.end();
+            let is_wanted = self.handover.is_for(candidates) || self.rebalance_at.is_some_and(|at| now >= at);
+            if !is_wanted || self.placer.is_balanced((&live.terms.names(), &live.terms.ownership)) {
+                return self.handover.finish(out);
             }
         }
         let leaving = Vec::from_iter(live.links.iter().filter(|link| !candidates.contains(link)));
@@ -340,24 +344,19 @@ impl Leader {
         if !live.recovery.has_taken_data() && !live.recovery.is_over(now) {
             return;
         }
-        let (before, successors) = (&live.terms.ownership, self.handover.among(candidates));
-        if !self.handover.is_for(&successors) {
-            let members = live.terms.names();
-            if successors == live.links && self.placer.is_balanced((&members, before)) {
-                // Those who were warm have gone, and have left the newcomers that were passed over.
-                return self.handover.end();
-            }
-            // A drain goes where a failure would, as caches are warm there already. Newcomers wait for the next handover.
+        let ownership = &live.terms.ownership;
+        if !self.handover.is_for(candidates) {
+            let before = (&live.terms.names()[..], ownership);
+            // A drain goes where a failure would, as caches are warm there already. Newcomers wait for the next plan.
             let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| candidates.contains(link)));
-            let failover = self.placer.fail_over((&members, before), &self.roster.names(&survivors));
-            let (owners, after) = match failover.filter(|_| !leaving.is_empty()) {
-                Some(after) => (&survivors, after),
-                None => (&successors, self.placer.share_evenly((&members, before), &self.roster.names(&successors))),
+            let failover = self.placer.fail_over(before, &self.roster.names(&survivors));
+            let plan = match failover.filter(|_| !leaving.is_empty()) {
+                Some(after) => (survivors, after),
+                None => (candidates.to_vec(), self.placer.share_evenly(before, &self.roster.names(candidates))),
             };
-            self.handover.begin(now, &successors, (&live.links, before), (owners, &after), out);
+            self.handover.set_plan(candidates, plan);
         }
-        self.handover.advance(now, live.next_epoch(), live.recovery.is_over(now));
-        if self.handover.is_due() {
+        if self.handover.advance(now, (&live.links, ownership), live.recovery.is_over(now), out) {
             live.close();
         }
     }
@@ -414,8 +413,8 @@ impl Leader {
                 node.draining = true;
                 self.roster.note_smallest();
             }
-            ToLeader::Warmed(ticket, warmth) => {
-                self.handover.warmed(link, ticket, warmth);
+            ToLeader::Warmed(ticket, is_warm) => {
+                self.handover.warmed(link, ticket, is_warm);
                 self.change_members(now, &self.roster.candidates(), out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
@@ -474,8 +473,8 @@ impl Leader {
 
     /// The members and the ownership of the next generation.
     ///
-    /// After a failure or a drain, caches are warm only at the second homes, so nobody else gains partitions, but for the orphans
-    /// of a failure. After any other handover, they are warm for an even share for each of the `candidates`.
+    /// They are those of a handover's step, unless a failure has come between. Caches are then warm only at the second homes, so nobody
+    /// else gains partitions, but for the orphans.
     fn assign(&mut self, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
         let Some(Commit { members, ownership, .. }) = &self.commit else {
             let ownership = self.placer.first_ownership(self.settings.partitions, &self.roster.names(&candidates));
@@ -486,17 +485,19 @@ impl Leader {
         self.placer.remember(before);
         let is_member = |link: &LinkId| members.contains(&&*self.roster.nodes[link].introduction.name);
         let survivors = Vec::from_iter(candidates.iter().copied().filter(is_member));
-        let successors = self.handover.outcome(&candidates);
-        let names = self.roster.names(&survivors);
-        let adopted = || self.placer.adopt_orphans(before, &names, candidates.len()).filter(|_| successors.is_none());
-        if (survivors.len() < members.len() || successors.is_none())
-            && let Some(ownership) = self.placer.fail_over(before, &names).or_else(adopted)
+        let is_subset = |some: &[LinkId], all: &[LinkId]| some.iter().all(|link| all.contains(link));
+        if let Some(step) =
+            self.handover.step().filter(|it| is_subset(&survivors, &it.0) && is_subset(&it.0, &candidates))
         {
+            return step.clone();
+        }
+        let names = self.roster.names(&survivors);
+        let adopted = || self.placer.adopt_orphans(before, &names, candidates.len());
+        if let Some(ownership) = self.placer.fail_over(before, &names).or_else(adopted) {
             return (survivors, ownership);
         }
-        let successors = successors.unwrap_or(candidates);
-        let ownership = self.placer.share_evenly(before, &self.roster.names(&successors));
-        (successors, ownership)
+        let ownership = self.placer.share_evenly(before, &self.roster.names(&candidates));
+        (candidates, ownership)
     }
 
     /// Whether to wait for no lost member: the cluster is busy, and the survivors have all partitions in their caches.
@@ -551,13 +552,13 @@ impl Leader {
             out.extend(homes.map(|(link, partitions)| Action::Send(vec![*link], FromLeader::SecondHome(partitions))));
         }
         self.attempts += 1;
-        let is_failover = !self.handover.is_due() && terms.moves_partitions();
+        let is_failover = !self.handover.note_start((&links, &terms.ownership), out) && terms.moves_partitions();
         self.fail_slow.clear_transfers();
-        self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
         live.recovery = self.recovery.next(now, is_failover);
-        live.begin(self.replanning.clone());
+        self.lasting_loads.retain(|_, (link, _)| self.roster.nodes.contains_key(link));
+        live.begin(self.replanning.clone(), take(&mut self.lasting_loads));
         self.mended.append(&mut self.stuck);
         live.mend(&self.mended);
         self.phase = Phase::Running(Box::new(live));
@@ -592,7 +593,7 @@ impl Leader {
         if self.live().is_some_and(LiveGeneration::is_over) {
             let gathering = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             if let Phase::Running(mut live) = replace(&mut self.phase, gathering) {
-                self.recovery = take(&mut live.recovery);
+                (self.recovery, self.lasting_loads) = (take(&mut live.recovery), take(&mut live.lasting_loads));
                 live.stop(out);
             }
             self.builds.retain(&self.catalog);
@@ -607,7 +608,6 @@ impl Leader {
                     live.command((asker, command), &self.catalog, &self.roster, out);
                 }
                 self.commands.extend(waiting);
-                live.pause_merges(self.handover.pauses_merges());
                 live.is_handing_over = self.handover.is_under_way();
                 out.extend(live.barrier(now, self.clocks.read(now, self.commit.as_ref()), &self.roster));
             }

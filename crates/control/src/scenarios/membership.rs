@@ -293,107 +293,24 @@ fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
     assert!(story.wait(300).generation > second);
 }
 
-/// Workers that say nothing of their caches but what the story has them say.
-const NONE_WARM_AT_ONCE: fn(&Event) -> bool =
-    |event| matches!(event, Event::Heard(_, ToLeader::Warmed(_, Warmth::Lasting)));
-
-/// Has a worker say that it has fetched the last commit.
-fn keep_up<'a>(story: &'a mut Story, name: &str) -> &'a mut Story {
-    story.say(name, ToLeader::Warmed(story.warming, Warmth::AsOf(story.commit.as_ref().unwrap().epoch)))
-}
-
-fn are_merges_paused(story: &mut Story) -> bool {
-    story.skip().wait(250).trace.iter().any(|line| line.contains("paused"))
-}
-
 #[test]
 fn a_worker_that_never_gets_warm_never_joins_and_says_why() {
     let mut story = Story::running(true);
     assert_eq!(starts(story.stall(WARMING).connect("c").wait(1_000_000)), "");
-    assert!(!are_merges_paused(&mut story));
     let nodes = story.say("a", ToLeader::Status(0)).status.take().unwrap().nodes;
     assert!(nodes[2].state == "joining" && nodes[2].error.as_ref().is_some_and(|why| why.contains("cache")));
-}
-
-#[test]
-fn a_new_owner_must_be_warm_again_once_merges_are_paused_and_they_resume_if_it_is_not() {
-    let mut story = Story::running(true);
-    let (first, before) = (story.generation, story.commit.as_ref().unwrap().epoch);
-    keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c");
-    story.say("c", ToLeader::Warmed(story.warming, Warmth::AsOf(before)));
-    assert!(are_merges_paused(story.wait(7_000)));
-    assert!(!are_merges_paused(story.wait(1_000)));
-    assert!(!are_merges_paused(keep_up(&mut story, "c").wait(14_000)), "merges have their turn");
-    assert!(are_merges_paused(story.wait(2_000)) && story.generation == first);
-    assert_eq!(starts(keep_up(&mut story, "c")), "aaccbb");
-    assert!(!are_merges_paused(&mut story));
-}
-
-#[test]
-fn merges_pause_for_a_new_owner_that_they_keep_behind_but_it_gains_nothing_until_it_is_warm() {
-    let mut story = Story::running(true);
-    story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000);
-    story.say("c", ToLeader::Warmed(story.warming, Warmth::Behind));
-    assert_eq!(starts(story.wait(3_000)), "");
-    assert!(are_merges_paused(&mut story));
-    assert_eq!(starts(keep_up(&mut story, "c")), "aaccbb");
-}
-
-#[test]
-fn merges_resume_if_the_new_owner_is_lost() {
-    let mut story = Story::running(true);
-    assert!(are_merges_paused(keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").wait(1_000), "c")));
-    assert!(!are_merges_paused(story.lose("c").wait(100)));
-}
-
-#[test]
-fn a_newcomer_that_stays_cold_keeps_no_other_from_joining() {
-    let mut story = Story::running(true);
-    story.stall(NONE_WARM_AT_ONCE).connect("c").connect("d");
-    (0..100).for_each(|_| _ = keep_up(story.wait(1_000), "c"));
-    assert_eq!(starts(&mut story), "aaccbb");
-}
-
-/// For so many `seconds`, these new owners are warm, and those others report that merges keep them behind.
-fn warm_unevenly(story: &mut Story, seconds: u32, warm: &[&'static str], behind: &[&str]) {
-    for _ in 0..seconds {
-        story.wait(1_000);
-        warm.iter().for_each(|name| _ = keep_up(story, name));
-        behind.iter().for_each(|name| _ = story.say(name, ToLeader::Warmed(story.warming, Warmth::Behind)));
-    }
-}
-
-#[test]
-fn a_newcomer_that_was_warm_once_and_then_stays_behind_keeps_no_other_from_joining() {
-    let mut story = Story::running(true);
-    keep_up(story.stall(NONE_WARM_AT_ONCE).connect("c").connect("d").wait(1_000), "d");
-    warm_unevenly(&mut story, 100, &["c"], &["d"]);
-    assert_eq!(starts(&mut story), "aaccbb");
-}
-
-#[test]
-fn merges_seldom_pause_for_a_lone_newcomer_that_stays_behind() {
-    let mut story = Story::running(true);
-    warm_unevenly(story.stall(NONE_WARM_AT_ONCE).connect("c"), 600, &[], &["c"]);
-    let count = |part| story.trace.iter().filter(|line| line.contains(part)).count();
-    assert!(count("! paused") * 5 < count("!"), "{} of {}", count("! paused"), count("!"));
-    warm_unevenly(&mut story, 70, &["c"], &[]);
-    assert_eq!(starts(&mut story), "aaccbb");
 }
 
 #[test]
 fn a_drain_warms_the_second_homes_and_goes_to_them_by_its_deadline() {
     let mut story = Story::running(true);
     story.connect("c").wait(1_000).connect("d").wait(1_000).skip().warmed.clear();
-    assert_eq!(starts(story.stall(NONE_WARM_AT_ONCE).say("b", ToLeader::Drain).wait(7_000)), "");
-    story.warmed.clone().into_iter().for_each(|(name, _)| _ = keep_up(&mut story, name));
-    assert!(!story.warmed.is_empty() && are_merges_paused(&mut story));
-    assert_eq!(starts(story.wait(2_000)), "");
+    assert_eq!(starts(story.stall(WARMING).say("b", ToLeader::Drain).wait(7_000)), "");
 
     let mut failed = Story::running(true);
     failed.connect("c").wait(1_000).connect("d").wait(1_000).skip();
     let owners = starts(failed.lose("b").wait(1_000));
-    assert_eq!(starts(story.wait(1_000)), owners);
+    assert_eq!(starts(story.resume()), owners);
     let gains = (0..).zip(owners.chars().zip("aacddb".chars())).filter(|(_, (new, old))| new != old);
     let warmed = story.warmed.iter().flat_map(|(name, gain)| gain.iter().map(|&it| (it, name.to_string())));
     assert_eq!(BTreeSet::from_iter(warmed), gains.map(|(it, (new, _))| (it, new.to_string())).collect());
@@ -421,26 +338,6 @@ fn a_few_workers_are_even_at_once_after_a_loss_and_the_lost_one_returns_to_its_p
     };
     assert_eq!(starts(of_four().lose("a").wait(120_000)), "bccddb");
     assert_eq!(starts(of_four().lose("a").wait(10_000).connect("a").wait(120_000)), "bccddb accdbb");
-}
-
-#[test]
-fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() {
-    // How many generations follow the loss, how many workers are then left, and whether their shares are even.
-    let after_a_loss = |then: fn(&mut Story)| {
-        let (mut story, names) = (Story::new(true), ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]);
-        let settings = Settings { partitions: 480, expected_workers: names.len(), ..Settings::default() };
-        story.leader =
-            Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default());
-        names.into_iter().for_each(|name| _ = story.connect(name));
-        let first = story.wait(1_000).generation;
-        then(story.lose("a"));
-        let Commit { ownership, members, .. } = story.commit.as_ref().unwrap();
-        let shares = || (0..members.len()).map(|worker| ownership.partitions_of(worker).count());
-        (story.generation.0 - first.0, members.len(), shares().max().unwrap() - shares().min().unwrap() <= 1)
-    };
-    assert_eq!(after_a_loss(|story| _ = story.wait(59_000)), (1, 11, false));
-    assert_eq!(after_a_loss(|story| _ = story.wait(62_000)), (2, 11, true));
-    assert_eq!(after_a_loss(|story| _ = story.wait(10_000).connect("a").wait(120_000)), (2, 12, true));
 }
 
 #[test]

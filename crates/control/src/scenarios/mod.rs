@@ -6,6 +6,7 @@ mod barriers;
 mod fail_slow;
 mod failures;
 mod gate;
+mod handover;
 mod health;
 mod indexes;
 mod membership;
@@ -27,7 +28,7 @@ use seamline_core::{
     SqlState, Upload,
 };
 
-use super::message::{Dials, Need, Probe, Progress, Role, Suspicion, Warmth};
+use super::message::{Dials, Need, Probe, Progress, Role, Suspicion};
 use super::*;
 
 const NOWHERE: Extent = Extent { object: ObjectName::new(Generation(0), 0, 0), offset: 0, len: 0, checksum: 0 };
@@ -64,8 +65,8 @@ struct Story {
     status: Option<Status>,
     /// Who was told to warm its cache, and with which partitions.
     warmed: Vec<(&'static str, Vec<u16>)>,
-    /// The ticket that they were last told it under.
-    warming: u64,
+    /// The ticket that each was last told it under, unless it gains nothing any more.
+    warming: BTreeMap<&'static str, u64>,
     /// Those of the last barrier.
     starts_steps: bool,
     stops_new_views: bool,
@@ -110,7 +111,7 @@ impl Story {
             trace: Vec::new(),
             status: None,
             warmed: Vec::new(),
-            warming: 0,
+            warming: BTreeMap::new(),
             starts_steps: true,
             stops_new_views: false,
             holds_second_homes: false,
@@ -328,10 +329,13 @@ impl Story {
                 self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))
             }
             FromLeader::Status(_, status) => self.status = Some(status),
+            FromLeader::Warm(_, partitions) if partitions.is_empty() => {
+                _ = self.warming.remove(self.names[to[0].0 as usize])
+            }
             FromLeader::Warm(ticket, partitions) => {
                 self.warmed.push((self.names[to[0].0 as usize], partitions));
-                self.warming = ticket;
-                return vec![Event::Heard(to[0], ToLeader::Warmed(ticket, Warmth::Lasting))];
+                self.warming.insert(self.names[to[0].0 as usize], ticket);
+                return vec![Event::Heard(to[0], ToLeader::Warmed(ticket, true))];
             }
             FromLeader::Check(peers) => {
                 let me = self.names[to[0].0 as usize];
@@ -374,7 +378,6 @@ impl Story {
 
     fn run_epoch(&mut self, workers: &[LinkId], barrier: &Barrier) -> Vec<Event> {
         let mut line = format!("{}{}", barrier.epoch, if barrier.commit { "!" } else { "" });
-        line += if barrier.pauses_merges { " paused" } else { "" };
         for definition in &barrier.definitions {
             let name = |id: &RelationId| &self.catalog.get(*id).unwrap().name;
             line += &match definition {

@@ -44,25 +44,6 @@ fn a_busy_cluster_waits_for_no_lost_worker_whose_partitions_are_warm_elsewhere()
 }
 
 #[test]
-fn the_loss_of_two_neighbours_moves_no_distant_partition_until_caches_are_warm_for_that() {
-    let (mut story, names) = (Story::new(true), Vec::from_iter((10..34).map(|it| &*format!("{it}").leak())));
-    let settings = Settings { partitions: 960, expected_workers: names.len(), ..Settings::default() };
-    story.leader = Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default());
-    names.iter().for_each(|name| _ = story.connect(name));
-    let owners = |story: &mut Story| {
-        let Commit { ownership, members, .. } = story.commit.as_ref().unwrap();
-        Vec::from_iter((0..960).map(|partition| members[ownership.owner(partition)].name.clone()))
-    };
-    let before = owners(story.wait(1_000));
-    let after = owners(story.lose("21").lose("22").wait(50_000));
-    let gainers = BTreeSet::from_iter(before.iter().zip(&after).filter(|(old, new)| old != new).map(|(_, new)| &**new));
-    assert!(gainers.contains("20") && gainers.iter().all(|name| ("16"..="27").contains(name)), "{gainers:?}");
-    assert!(story.warmed.is_empty());
-    let even = owners(story.wait(12_000));
-    assert!(!story.warmed.is_empty() && names.iter().all(|name| even.iter().filter(|it| it == name).count() <= 44));
-}
-
-#[test]
 fn nothing_moves_if_all_of_a_busy_clusters_workers_restart_within_seconds() {
     let mut story = super::health::of_three();
     story.live(5, false, |_| 800).lose("a").lose("b").lose("c").resume().skip();

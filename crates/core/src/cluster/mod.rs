@@ -63,6 +63,17 @@ pub trait Cluster: Send + Sync {
     /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
     async fn write(&self, write: Write) -> Result<u64>;
 
+    /// Adds the `rows` that follow those of a `part` to its staging table. Returns once they have their place in the order of writes,
+    /// with the wait for their commit. Both are `UNAVAILABLE` once the part's generation is over, whatever has become of the rows.
+    async fn stage_rows(&self, _part: LoadPart, _rows: RecordBatch) -> Result<Acknowledgement> {
+        Err(crate::SqlState::NOT_SUPPORTED.error("this cluster keeps no offsets"))
+    }
+
+    /// Where a `part` goes on in the generation of a `snapshot`. That must be a later one, in which nothing was written for the part.
+    async fn resume_part(&self, _snapshot: &dyn Snapshot, _part: LoadPart) -> Result<LoadPart> {
+        Err(crate::SqlState::NOT_SUPPORTED.error("this cluster keeps no offsets"))
+    }
+
     /// Opens a producer's stream into a table, and fences any older one. Its `age` is how long ago its call may have
     /// reached this worker. It is `UNAVAILABLE` if another stream of the producer has arrived since, and was opened first.
     /// It is `FENCED` if the producer has ever had a token.
@@ -288,6 +299,19 @@ pub const MAX_UNACKNOWLEDGED: usize = 1 << 18;
 
 /// A hash of a batch's values, as its producer sent them.
 pub type Digest = std::num::NonZeroU64;
+
+/// A sequence of a bulk load's rows, which one worker at a time writes, and how far that has come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadPart {
+    /// See [`Command::StageLoad`].
+    pub staging: RelationId,
+    /// Tells it from the load's other parts.
+    pub number: usize,
+    /// The only one in which it may be written.
+    pub generation: Generation,
+    /// How many of its rows have been written.
+    pub rows: u64,
+}
 
 /// One batch of a [`Producer`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

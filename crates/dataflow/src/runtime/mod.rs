@@ -182,7 +182,6 @@ impl Dataflow {
         self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
-        self.state.pause_merges(barrier.pauses_merges);
         self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;

@@ -380,7 +380,6 @@ impl Cluster {
         let rejoining = std::mem::take(&mut self.rejoining);
         Barrier {
             takes_all: false,
-            pauses_merges: false,
             epoch: self.epoch,
             at,
             uptime: Default::default(),

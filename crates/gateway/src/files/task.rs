@@ -1,13 +1,13 @@
 //! A worker's part in a `COPY` from files, for a session on any worker.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
-use seamline_core::cluster::{Cluster, TaskRunner};
-use seamline_core::write::{Put, Write};
-use seamline_core::{Error, PeerAddress, RelationId, Result, SqlState, memory};
+use seamline_core::cluster::{Cluster, LoadPart, TaskRunner};
+use seamline_core::{Error, PeerAddress, Result, SqlState, memory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -27,8 +27,8 @@ const MAX_WRITE_BYTES: usize = 16 << 20;
 pub enum Task {
     /// Answered with the [`Survey`] of a piece of CSV with this quote.
     Survey(Piece, u8),
-    /// Writes the rows of some pieces to a staging table, in any order. Answered with their number.
-    Load(Box<Plan>, Vec<Piece>, RelationId),
+    /// Writes the rows of some pieces to a staging table, but for the first, which the part has already. Answered with the number of all.
+    Load(Box<Plan>, Vec<Piece>, LoadPart),
 }
 
 impl Task {
@@ -61,16 +61,25 @@ impl Files {
             Task::Survey(piece, quote) => {
                 encoded(&compute(move || Survey::of(&external.open(&piece.file)?, piece.bytes, quote)).await?)
             }
-            Task::Load(plan, pieces, staging) => {
+            Task::Load(plan, pieces, part) => {
                 let cluster =
                     self.cluster.upgrade().ok_or_else(|| SqlState::UNAVAILABLE.error("the worker is leaving"))?;
-                let batches = Reader::new(external, *plan, pieces).batches(self.write_bytes);
-                let writes = batches.map_ok(|rows| cluster.write(Write::Put(Put::new(staging, rows))));
-                let (mut writes, mut count) = (writes.try_buffer_unordered(WRITES_AT_ONCE), 0);
-                while let Some(rows) = writes.try_next().await? {
-                    count += rows;
+                let mut batches = Reader::new(external, *plan, pieces).batches(self.write_bytes);
+                let (mut commits, mut read) = (VecDeque::new(), 0);
+                while let Some(rows) = batches.try_next().await? {
+                    let (start, count) = (read, rows.num_rows());
+                    read += count as u64;
+                    if read > part.rows {
+                        let skipped = part.rows.saturating_sub(start) as usize;
+                        let part = LoadPart { rows: start + skipped as u64, ..part };
+                        commits.push_back(cluster.stage_rows(part, rows.slice(skipped, count - skipped)).await?);
+                    }
+                    if commits.len() == WRITES_AT_ONCE {
+                        commits.pop_front().expect("just counted").await?;
+                    }
                 }
-                encoded(&count)
+                try_join_all(commits).await?;
+                encoded(&read)
             }
         }
     }

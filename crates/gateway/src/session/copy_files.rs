@@ -2,22 +2,36 @@
 //!
 //! The result is that of reading the files one after another, by name. Their order matters only if rows are to get serial numbers,
 //! or a key comes twice. Then the session's own worker reads them in that order.
+//!
+//! The staging table outlasts its generation. When the files are read side by side, each task of reading is a [part](LoadPart), which any worker can go on with in the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::cluster::{Cluster, Read};
+use seamline_core::cluster::{Cluster, Command, LoadPart, Read, Snapshot};
 use seamline_core::write::{Put, may_not_replace};
-use seamline_core::{PeerAddress, RelationId, Result, SqlState};
+use seamline_core::{Error, Generation, PeerAddress, RelationId, Result, SqlState};
 use seamline_sql::CopyFiles;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
 
-use super::load::{Load, interrupted, part_bytes};
+use super::load::{Load, interrupted, lost, part_bytes};
 use super::{Interrupt, Session};
 use crate::files::{File, Piece, Plan, Reader, Split, Task, list_plain_files};
 
-/// How often a load starts over after a recovery has dropped its staging table.
+/// How often a load starts over if it can't be resumed, as after the loss of the leader.
 const MAX_RESTARTS: usize = 4;
+/// How many generations in a row may end before they have staged any of a load's rows.
+const MAX_FRUITLESS_GENERATIONS: usize = 8;
+/// How long a load that has been interrupted waits for the next generation, and how often it looks.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How many parts' offsets are read at once.
+const READS_AT_ONCE: usize = 32;
 
 impl Session {
     /// Returns the number of rows in the files.
@@ -35,7 +49,7 @@ impl Session {
     }
 
     async fn stage_files(&mut self, plan: &Plan, files: &[File]) -> Result<Load> {
-        let mut load = self.begin_load(&plan.target).await?;
+        let mut load = self.begin_load_by(Command::StageLoad, &plan.target).await?;
         if !plan.target.needs_serials() {
             let staging = load.stagings[0].0.id;
             load.rows = read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
@@ -50,7 +64,7 @@ impl Session {
             }
             let repeats = load.rows - keys;
             // A random default may give the rows other keys this time.
-            load = self.begin_load(&plan.target).await?;
+            load = self.begin_load_by(Command::StageLoad, &plan.target).await?;
             self.notice(format!(
                 "{repeats} of the rows repeat a key, so one worker reads the files again in their order, and the last row of each key stays"
             ));
@@ -68,43 +82,100 @@ impl Session {
 
 /// Has all workers write the files' rows to a staging table, and returns their number.
 async fn read_side_by_side(cluster: &dyn Cluster, plan: &Plan, files: &[File], staging: RelationId) -> Result<u64> {
-    let (nodes, (_, threads)) = (cluster.status().await?.nodes, cluster.snapshot().await?.workers_and_threads());
-    let workers = || nodes.iter().filter(|node| node.partitions > 0).map(|node| node.addresses.peer.clone());
-    let readers = Vec::from_iter((0..threads).flat_map(|_| workers()));
-    if readers.is_empty() {
-        return Err(SqlState::UNAVAILABLE.error("the cluster is recovering, or changing its workers"));
-    }
-    let (split, mut pieces, mut unaligned) = (Split::new(files, readers.len()), Vec::new(), Vec::new());
+    let (mut readers, _) = Readers::after(cluster, None).await?;
+    let (split, mut pieces, mut unaligned) = (Split::new(files, readers.threads.len()), Vec::new(), Vec::new());
     for file in files {
         let cut = if plan.can_cut(file) { split.cut(file) } else { vec![Piece::whole(file.clone())] };
         if cut.len() > 1 && plan.style.is_some() { unaligned.extend(cut) } else { pieces.extend(cut) }
     }
     if let Some(style) = &plan.style {
-        let tasks = unaligned.iter().map(|piece| Task::Survey(piece.clone(), style.quote)).collect();
-        pieces.extend(Split::align(unaligned.into_iter().zip(share_out(cluster, &readers, tasks).await?)));
+        let (mut surveys, mut fruitless) = (BTreeMap::new(), 0);
+        let survey = |number: usize| Task::Survey(unaligned[number].clone(), style.quote);
+        while let Err(error) = readers.share_out(cluster, unaligned.len(), survey, &mut surveys).await {
+            readers = readers.next(cluster, error, &mut fruitless).await?.0;
+        }
+        pieces.extend(Split::align(unaligned.into_iter().zip(surveys.into_values())));
     }
-    let tasks =
-        split.group(pieces).into_iter().map(|pieces| Task::Load(plan.clone().into(), pieces, staging)).collect();
-    Ok(share_out::<u64>(cluster, &readers, tasks).await?.into_iter().sum())
+
+    let (tasks, generation) = (split.group(pieces), readers.generation);
+    let mut parts = Vec::from_iter((0..tasks.len()).map(|number| LoadPart { staging, number, generation, rows: 0 }));
+    let (mut counts, mut fruitless) = (BTreeMap::<_, u64>::new(), 0);
+    loop {
+        let load = |number: usize| Task::Load(plan.clone().into(), tasks[number].clone(), parts[number]);
+        let Err(error) = readers.share_out(cluster, tasks.len(), load, &mut counts).await else {
+            return Ok(counts.into_values().sum());
+        };
+        let (snapshot, staged);
+        ((readers, snapshot), staged) = (readers.next(cluster, error, &mut fruitless).await?, staged_rows(&parts));
+        let resumed = Vec::from_iter(parts.iter().map(|part| cluster.resume_part(&*snapshot, *part)));
+        parts = stream::iter(resumed).buffered(READS_AT_ONCE).try_collect().await?;
+        fruitless = if staged_rows(&parts) > staged { 0 } else { fruitless };
+    }
 }
 
-/// Gives each reader one task after another. Returns the answers in the order of the tasks.
-async fn share_out<T: DeserializeOwned + Send>(
-    cluster: &dyn Cluster,
-    readers: &[PeerAddress],
-    tasks: Vec<Task>,
-) -> Result<Vec<T>> {
-    let (queue, answers) = (&Mutex::new(tasks.into_iter().enumerate()), &Mutex::new(std::collections::BTreeMap::new()));
-    let next = || queue.lock().next();
-    let work = |reader| async move {
-        while let Some((index, task)) = next() {
-            let answer = task.run_on(cluster, reader).await?;
-            answers.lock().insert(index, answer);
+fn staged_rows(parts: &[LoadPart]) -> u64 {
+    parts.iter().map(|part| part.rows).sum()
+}
+
+/// The workers that read files in one generation.
+struct Readers {
+    generation: Generation,
+    /// Each worker, once for each of its threads.
+    threads: Vec<PeerAddress>,
+}
+
+impl Readers {
+    /// Those of the present generation, once that is later than the one that has `ended`; and a commit from before they write.
+    async fn after(cluster: &dyn Cluster, ended: Option<Generation>) -> Result<(Self, Arc<dyn Snapshot>)> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while Instant::now() < deadline {
+            // In this order, the members are those of the snapshot's generation, unless that has ended.
+            let (snapshot, nodes) = (cluster.snapshot().await?, cluster.status().await?.nodes);
+            let workers = || nodes.iter().filter(|node| node.partitions > 0).map(|node| node.addresses.peer.clone());
+            let threads = Vec::from_iter((0..snapshot.workers_and_threads().1).flat_map(|_| workers()));
+            if Some(snapshot.generation()) > ended && !threads.is_empty() {
+                return Ok((Self { generation: snapshot.generation(), threads }, snapshot));
+            }
+            sleep(LOOK_EVERY).await;
         }
-        Result::<()>::Ok(())
-    };
-    try_join_all(Vec::from_iter(readers.iter().map(work))).await?;
-    Ok(std::mem::take(&mut *answers.lock()).into_values().collect())
+        Err(lost())
+    }
+
+    /// Their successors, if this `error` has interrupted them. That makes one more generation that may have been `fruitless`.
+    async fn next(
+        &self,
+        cluster: &dyn Cluster,
+        error: Error,
+        fruitless: &mut usize,
+    ) -> Result<(Self, Arc<dyn Snapshot>)> {
+        *fruitless += 1;
+        match error.state {
+            SqlState::UNAVAILABLE | SqlState::OUTCOME_UNKNOWN if *fruitless <= MAX_FRUITLESS_GENERATIONS => {
+                Self::after(cluster, Some(self.generation)).await
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// Gives each reader one task after another, of the first `count` that have no `answers` yet.
+    async fn share_out<T: DeserializeOwned + Send>(
+        &self,
+        cluster: &dyn Cluster,
+        count: usize,
+        task: impl Fn(usize) -> Task + Sync,
+        answers: &mut BTreeMap<usize, T>,
+    ) -> Result<()> {
+        let queue = &Mutex::new(Vec::from_iter((0..count).filter(|it| !answers.contains_key(it))).into_iter());
+        let (next, task, answers) = (|| queue.lock().next(), &task, &Mutex::new(answers));
+        let work = |reader| async move {
+            while let Some(number) = next() {
+                let answer = task(number).run_on(cluster, reader).await?;
+                answers.lock().insert(number, answer);
+            }
+            Result::<()>::Ok(())
+        };
+        try_join_all(Vec::from_iter(self.threads.iter().map(work))).await.map(drop)
+    }
 }
 
 async fn count(cluster: &dyn Cluster, relation: RelationId) -> Result<u64> {

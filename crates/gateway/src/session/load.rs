@@ -1,8 +1,8 @@
 //! Bulk loads: statements whose rows may be far more than memory holds, and must still appear all at one commit.
 //!
 //! The rows are written, over many epochs, to a *staging* table that no view reads. One command then moves that table's runs
-//! into the target. A staging table lasts for one generation, and no longer than its worker's link to the leader, so a load that
-//! a failure interrupts leaves nothing behind.
+//! into the target. A staging table lasts no longer than its worker's link to the leader, so a load that a failure interrupts leaves
+//! nothing behind. Only that of a load [from files](super::copy_files) outlasts its generation.
 
 use std::sync::Arc;
 
@@ -37,8 +37,7 @@ pub struct Staging {
 impl Staging {
     /// One that is like `target`. If that `is_drafted` by a transaction, its schema may not be committed, so this goes in `public`.
     pub async fn create(cluster: &Arc<dyn Cluster>, target: &Relation, is_drafted: bool) -> Result<Self> {
-        let name = if is_drafted || is_temporary(split(&target.name).0) { "transaction" } else { &target.name };
-        Self::of(cluster, Command::Stage(Box::new(Relation { name: name.into(), ..target.clone() }))).await
+        Self::of(cluster, Command::Stage(staged_like(target, is_drafted))).await
     }
 
     /// The table or the view that a `command` stages.
@@ -61,6 +60,11 @@ impl Staging {
     pub async fn write(cluster: &dyn Cluster, write: Write) -> Result<u64> {
         cluster.write(write).await.map_err(interrupted)
     }
+}
+
+fn staged_like(target: &Relation, is_drafted: bool) -> Box<Relation> {
+    let name = if is_drafted || is_temporary(split(&target.name).0) { "transaction" } else { &target.name };
+    Box::new(Relation { name: name.into(), ..target.clone() })
 }
 
 impl Drop for Staging {
@@ -87,7 +91,16 @@ pub fn part_bytes() -> usize {
 
 impl Session {
     pub async fn begin_load(&mut self, target: &Target) -> Result<Load> {
-        let staging = Staging::create(&self.cluster, &target.relation, self.holds_changes()).await?;
+        self.begin_load_by(Command::Stage, target).await
+    }
+
+    /// The same with this kind of `command` for its staging table.
+    pub(super) async fn begin_load_by(
+        &mut self,
+        command: fn(Box<Relation>) -> Command,
+        target: &Target,
+    ) -> Result<Load> {
+        let staging = Staging::of(&self.cluster, command(staged_like(&target.relation, self.holds_changes()))).await?;
         let Target { table, relation, binding, .. } = target.clone();
         Ok(Load { stagings: vec![(staging, binding.only_adds())], table, relation, binding, rows: 0 })
     }
@@ -205,6 +218,6 @@ pub fn interrupted(error: Error) -> Error {
     }
 }
 
-fn lost() -> Error {
+pub(super) fn lost() -> Error {
     SqlState::UNAVAILABLE.error("the cluster had to recover during the load, which has changed nothing; try again")
 }

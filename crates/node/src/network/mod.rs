@@ -66,7 +66,7 @@ pub(crate) enum Purpose {
     /// To exchange frames with this member.
     Exchange(Generation, WorkerIndex),
     /// To send a producer's batches to its home, in a stream of this age.
-    Produce(Generation, RelationId, String, Duration, Token),
+    Produce(Generation, RelationId, String, Duration, Token, Option<Fence>),
     /// To make calls, one at a time.
     Call,
     /// To learn a worker's other addresses.
@@ -77,6 +77,15 @@ pub(crate) enum Purpose {
     HasLeader,
     /// To get the catalog of these layers from the leader, if that is its latest.
     Catalog(Vec<seamline_core::Extent>),
+}
+
+/// What a stream gets as it is first opened, and must present to be resumed at another home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    /// Each stream that takes over from another has a higher one, which is committed with its first batch. 0 if it never took over.
+    pub rank: u64,
+    /// The name by which its producer knows the table.
+    pub table: String,
 }
 
 /// The fencing token with which a producer's stream is opened.

@@ -87,7 +87,21 @@ pub(super) fn put_token(own: &Key, by_name: &Key, token: u64) -> Put {
 
 /// That token at a commit, or 0 if it has had none.
 pub(super) async fn committed_token(snapshot: &dyn Snapshot, table: RelationId, producer: &str) -> Result<u64> {
-    let row = read_row(snapshot, offsets::read_digests(table, producer, RING_PAGES)).await?;
+    read_number(snapshot, offsets::read_digests(table, producer, RING_PAGES)).await
+}
+
+/// The write that stores the rank of a producer's newest stream, in the row after its token.
+pub(super) fn put_rank(key: &Key, rank: u64) -> Put {
+    offsets::put_digests(key.0, &key.1, RING_PAGES + 1, &rank.to_le_bytes())
+}
+
+/// That rank at a commit, or 0 if there is none.
+pub(super) async fn committed_rank(snapshot: &dyn Snapshot, table: RelationId, producer: &str) -> Result<u64> {
+    read_number(snapshot, offsets::read_digests(table, producer, RING_PAGES + 1)).await
+}
+
+async fn read_number(snapshot: &dyn Snapshot, read: Read) -> Result<u64> {
+    let row = read_row(snapshot, read).await?;
     Ok(row
         .and_then(|row| row.column(0).as_binary::<i32>().value(0).first_chunk().copied())
         .map_or(0, u64::from_le_bytes))

@@ -78,6 +78,7 @@ impl Shared {
             };
             self.snapshots.hears_leader.store(false, Ordering::Relaxed);
             self.take_assignment(None);
+            *self.warming.lock() = None;
             if let Some(line) = self.leader.send_replace(None) {
                 line.sender.break_off();
                 line.askers.lock().clear();
@@ -244,6 +245,5 @@ impl Shared {
             *self.assignment_ended_at.lock() = Instant::now();
             old.end();
         }
-        *self.warming.lock() = None;
     }
 }

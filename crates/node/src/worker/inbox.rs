@@ -270,6 +270,11 @@ impl Inbox {
         Ok(self.admit(&mut state, capacity, batch, Origin::Statements, Binding::default()))
     }
 
+    /// Admits a batch whose writes and offsets are awaited as a statement is.
+    pub(super) fn admit_as_statement(&self, capacity: CapacityPermit, batch: Batch) -> Pending {
+        self.admit(&mut self.state.lock(), capacity, batch, Origin::Statements, Binding::default())
+    }
+
     /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
     pub(super) fn hasten(&self) {
         if let Some(State { taken, next, .. }) = &mut *self.state.lock() {

@@ -19,6 +19,7 @@ mod grid;
 mod inbox;
 mod inflow;
 mod lease;
+mod loads;
 mod offsets;
 mod peers;
 mod prefetch;
@@ -27,6 +28,7 @@ mod probes;
 mod producers;
 mod readings;
 mod reporter;
+mod resumption;
 mod sessions;
 mod snapshots;
 mod source_writer;
@@ -36,27 +38,27 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_control::catalog_size;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{
-    CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, SessionStatus, Sessions, Signal, Snapshot,
-    Status, TaskRunner,
+    Acknowledgement, CacheStats, Cluster, Command, Costs, LoadPart, Outcome, PartitionScan, Producer, SessionStatus,
+    Sessions, Signal, Snapshot, Status, TaskRunner,
 };
 use seamline_core::write::{Dml, Transaction, Write};
 use seamline_core::{Addresses, Epoch, Error, Generation, Partition, PeerAddress, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::producers::Opened;
+use self::producers::{Opened, Opening};
 use crate::Environment;
 use crate::network::{Link, Purpose, Token, unavailable};
 use assignment::WorkerAssignment;
@@ -92,6 +94,8 @@ struct Shared {
     /// When it last learnt that a generation of its own had ended; or else when it started, as its last process's may have.
     assignment_ended_at: Mutex<Instant>,
     inflow: inflow::Inflow,
+    /// In bytes.
+    resend_budget: Arc<Semaphore>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -101,8 +105,8 @@ struct Shared {
     /// Its own SQL sessions, once it has a gateway.
     sessions: OnceLock<Arc<dyn Sessions>>,
     task_runner: OnceLock<Arc<dyn TaskRunner>>,
-    /// From the news of a join or a drain, until the next change of assignment.
-    warming: Mutex<Option<BoxFuture<'static, Result<()>>>>,
+    /// From the news of a join or a drain, until the leader says that it gains nothing more, or is lost.
+    warming: Mutex<Option<prefetch::Warming>>,
     prefetch_source: Mutex<prefetch::Source>,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
@@ -133,6 +137,7 @@ impl Worker {
         let shared = Arc::new(Shared {
             me,
             snapshots: Snapshots::start(&environment, host.clone(), calls.clone()),
+            resend_budget: resumption::budget(host.memory_bytes),
             host,
             clock: Arc::new(WorkerClock::start(environment.clock.clone())),
             environment,
@@ -203,7 +208,8 @@ impl Shared {
 
     /// Whether it has no assignment, and none is about to come: it is a scanner, or warms its cache to join.
     fn is_outsider(&self) -> bool {
-        self.is_scanner() || self.warming.lock().is_some() && self.assignment().is_err()
+        self.is_scanner()
+            || self.warming.lock().as_ref().is_some_and(|it| it.is_newcomers) && self.assignment().is_err()
     }
 
     fn check_included(&self) -> Result<()> {
@@ -269,8 +275,9 @@ impl Shared {
     async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
         match purpose {
             Purpose::Exchange(generation, from) => self.assignment_in(generation).await?.arrivals.deliver(from, link),
-            Purpose::Produce(generation, table, name, age, token) => {
-                self.host_producer(generation, (table, name), age, token, link).await?
+            Purpose::Produce(generation, table, name, age, token, fence) => {
+                self.host_producer(generation, (table, name), Opening { fence, ..Opening::first(age, token) }, link)
+                    .await?
             }
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
@@ -400,8 +407,16 @@ impl Cluster for Worker {
         }
     }
 
+    async fn stage_rows(&self, part: LoadPart, rows: RecordBatch) -> Result<Acknowledgement> {
+        self.0.stage_rows(part, rows).await
+    }
+
+    async fn resume_part(&self, snapshot: &dyn Snapshot, part: LoadPart) -> Result<LoadPart> {
+        loads::resume(snapshot, part).await
+    }
+
     async fn produce(&self, table: RelationId, producer: &str, age: Duration) -> Result<Box<dyn Producer>> {
-        Ok(self.0.open_stream((table, producer.into()), age, Token::None).await?.0)
+        self.0.clone().produce((table, producer.into()), Opening::first(age, Token::None)).await
     }
 
     async fn produce_with_token(
@@ -411,12 +426,13 @@ impl Cluster for Worker {
         age: Duration,
         token: u64,
     ) -> Result<Box<dyn Producer>> {
-        Ok(self.0.open_stream((table, producer.into()), age, Token::Held(token)).await?.0)
+        self.0.clone().produce((table, producer.into()), Opening::first(age, Token::Held(token))).await
     }
 
     async fn next_offset(&self, table: RelationId, producer: &str, age: Duration) -> Result<(u64, u64)> {
         let generation = self.snapshot().await?.generation();
-        let (_, Opened { admitted, token }) = self.0.open_stream((table, producer.into()), age, Token::Wanted).await?;
+        let (_, Opened { admitted, token, .. }) =
+            self.0.open_stream((table, producer.into()), Opening::first(age, Token::Wanted)).await?;
         loop {
             let snapshot = self.snapshot().await?;
             if snapshot.generation() != generation {

@@ -18,7 +18,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use seamline_control::message::{Start, Ticket, ToLeader, Warmth};
+use futures::future::BoxFuture;
+use seamline_control::message::{Start, Ticket, ToLeader};
 use seamline_core::{Epoch, Partition, Result, WorkerIndex};
 use seamline_store::{AskOwner, Class, Fetched, Prefetcher};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -35,7 +36,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
 /// The same for each thread, until it is warm. A larger fetch would make an epoch late before the leader could hold the next one back.
 const MAX_FOLLOWED_BYTES_PER_THREAD: u64 = 128 << 20;
-/// A second home that lacks more bytes is cold: a failover to it would wait for the bucket for seconds.
+/// A cache that lacks more bytes is cold: a move of its partitions would wait for the bucket for seconds.
 const COLD_BYTES: u64 = 128 << 20;
 /// A fetch that takes no longer has kept up with the commits.
 const QUICK: Duration = Duration::from_secs(1);
@@ -45,16 +46,27 @@ const FEW_BYTES: u64 = 512 << 10;
 const MAX_GROWTH: f64 = 8.0;
 /// The time in which a handover must come nearer to its end, or else turns to the owners.
 const TRIAL: Duration = Duration::from_secs(10);
+/// After so many trials without progress, one with the bucket and one with the owners, a cache is as warm as it will get.
+const MAX_STALLS: u32 = 2;
+
+/// The task that follows the partitions of a handover. Dropping this ends it.
+pub(super) struct Warming {
+    _task: BoxFuture<'static, Result<()>>,
+    /// Whether it began while the worker was no member.
+    pub(super) is_newcomers: bool,
+}
 
 impl Shared {
-    /// Follows the partitions of a handover until the generation changes, and tells the leader whenever it is warm.
+    /// Follows the partitions of a handover until the leader names others, and tells it whether the cache is warm.
     pub(super) fn start_warming(self: &Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
         // One that was left out is nobody's second home now, and may need its whole link to catch up.
-        if self.assignment().is_err() {
+        let is_newcomers = self.assignment().is_err();
+        if is_newcomers {
             self.second_home.send_replace(Vec::new());
         }
         let warming = (!partitions.is_empty()).then(|| self.clone().warm(leader, ticket, partitions));
-        *self.warming.lock() = warming.map(|it| self.host.storing.for_class(Class::Merges).run(it.map(Ok)));
+        *self.warming.lock() = warming
+            .map(|it| Warming { _task: self.host.storing.for_class(Class::Merges).run(it.map(Ok)), is_newcomers });
     }
 
     async fn warm(self: Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
@@ -70,8 +82,8 @@ impl Shared {
                     continue;
                 }
             };
-            let warmth = match outcome {
-                Ok((commit, fetched)) => {
+            let is_warm = match outcome {
+                Ok((_, fetched)) => {
                     let (mib, left_mib) = (fetched.cold_bytes >> 20, fetched.left_bytes >> 20);
                     if mib > 0 {
                         tracing::info!(
@@ -81,23 +93,21 @@ impl Shared {
                     if gauge.has_stalled(&fetched, began.elapsed()) {
                         self.prefetch_source.lock().turn_to_owners(rate(&fetched));
                     }
-                    gauge.read(commit, fetched)
+                    gauge.read(fetched)
                 }
                 // No wait would mend that.
-                Err(error) if error.is_damage() => Some(Warmth::Lasting),
+                Err(error) if error.is_damage() => true,
                 Err(error) => {
                     tracing::info!("its cache stays cold: {error}");
                     sleep(PAUSE).await;
-                    None
+                    false
                 }
             };
-            let is_warm = warmth.is_some_and(|it| it != Warmth::Behind);
             // A newcomer has nothing else to do, and would otherwise read all this within its first epoch.
             if is_warm && self.assignment().is_err() {
                 prefetcher.preload(QUICK).await;
             }
-            warmth.into_iter().for_each(|warmth| leader.post(&ToLeader::Warmed(ticket, warmth)));
-            // Merges may be pausing until it is warm as of the next commit.
+            leader.post(&ToLeader::Warmed(ticket, is_warm));
             if is_warm {
                 let _ = timeout(PAUSE, self.announced.notified()).await;
             }
@@ -251,17 +261,15 @@ fn rate(fetched: &Fetched) -> f64 {
 /// the second homes, which are what a drain falls back on, would go cold behind them.
 struct Gauge {
     next_bytes: u64,
-    /// The bytes and the time of all fetches so far.
-    total: (u64, Duration),
-    /// The most bytes that those have shown it to fetch in [`QUICK`].
-    quick_bytes: u64,
+    /// How many trials have brought it no nearer.
+    stalls: u32,
     /// When the present [`TRIAL`] began, and the bytes that it lacked then.
     trial: Option<(Duration, u64)>,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
-        Self { next_bytes: FEW_BYTES, total: Default::default(), quick_bytes: FEW_BYTES, trial: None }
+        Self { next_bytes: FEW_BYTES, stalls: 0, trial: None }
     }
 }
 
@@ -271,25 +279,19 @@ impl Gauge {
         let lacking = fetched.cold_bytes + fetched.left_bytes;
         let ended = self.trial.take_if(|(since, _)| now >= *since + TRIAL);
         self.trial.get_or_insert((now, lacking));
-        ended.is_some_and(|(_, lacked)| lacking >= lacked && fetched.took > QUICK)
+        let has_stalled = ended.is_some_and(|(_, lacked)| lacking >= lacked && fetched.took > QUICK);
+        self.stalls += u32::from(has_stalled);
+        has_stalled
     }
 
-    /// What a fetch of a commit shows, if anything. After a slow one, later commits have as much again that is cold.
-    fn read(&mut self, commit: Epoch, fetched: Fetched) -> Option<Warmth> {
-        let Fetched { wanted_bytes, cold_bytes, left_bytes, took } = fetched;
-        self.total = (self.total.0 + cold_bytes, self.total.1 + took);
-        let shown = self.total.0 as f64 / self.total.1.div_duration_f64(QUICK).max(1.0);
-        self.quick_bytes = self.quick_bytes.max(shown as u64);
-        let is_quick = took <= QUICK || cold_bytes <= FEW_BYTES;
+    /// Whether a fetch shows the cache to be warm: it has got all of a commit quickly, or else is not cold, and will get no warmer.
+    fn read(&mut self, Fetched { cold_bytes, left_bytes, took }: Fetched) -> bool {
         if left_bytes > 0 {
             let growth = (2 * QUICK).div_duration_f64(took).min(MAX_GROWTH);
             self.next_bytes = FEW_BYTES.max((cold_bytes as f64 * growth) as u64);
-            None
-        } else if wanted_bytes <= self.quick_bytes {
-            Some(Warmth::Lasting)
-        } else {
-            Some(if is_quick { Warmth::AsOf(commit) } else { Warmth::Behind })
         }
+        let is_quick = took <= QUICK || cold_bytes <= FEW_BYTES;
+        left_bytes == 0 && is_quick || self.stalls >= MAX_STALLS && cold_bytes + left_bytes <= COLD_BYTES
     }
 }
 
@@ -299,14 +301,14 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// What a fetch shows that took `mib` in so many `seconds`, of partitions that have 100 MiB.
-    fn read(gauge: &mut Gauge, (mib, left_mib): (u64, u64), seconds: f64) -> Option<Warmth> {
-        gauge.read(Epoch(7), fetched((mib, left_mib), seconds))
+    /// What a fetch shows that took `mib` in so many `seconds`.
+    fn read(gauge: &mut Gauge, (mib, left_mib): (u64, u64), seconds: f64) -> bool {
+        gauge.read(fetched((mib, left_mib), seconds))
     }
 
     fn fetched((mib, left_mib): (u64, u64), seconds: f64) -> Fetched {
         let took = Duration::from_secs_f64(seconds);
-        Fetched { wanted_bytes: 100 * MIB, cold_bytes: mib * MIB, left_bytes: left_mib * MIB, took }
+        Fetched { cold_bytes: mib * MIB, left_bytes: left_mib * MIB, took }
     }
 
     #[test]
@@ -332,17 +334,22 @@ mod tests {
 
     #[test]
     fn a_worker_is_warm_once_a_fetch_of_all_that_it_lacks_is_quick() {
-        let (gauge, warm) = (&mut Gauge::default(), Some(Warmth::AsOf(Epoch(7))));
-        assert_eq!(read(gauge, (2, 98), 4.0), None);
-        assert_eq!(gauge.next_bytes, MIB);
-        assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [Some(Warmth::Behind), warm]);
-        assert_eq!(read(gauge, (0, 0), 3.0), warm, "a distant bucket");
+        let gauge = &mut Gauge::default();
+        assert_eq!((read(gauge, (2, 98), 4.0), gauge.next_bytes), (false, MIB));
+        assert_eq!([read(gauge, (1, 0), 2.0), read(gauge, (1, 0), 0.5)], [false, true]);
+        assert!(read(gauge, (0, 0), 3.0), "a distant bucket");
+        assert_eq!((read(gauge, (20, 80), 0.1), gauge.next_bytes), (false, 160 * MIB), "a large merge");
     }
 
     #[test]
-    fn and_for_good_if_it_has_fetched_everything_that_quickly() {
-        let gauge = &mut Gauge::default();
-        assert_eq!((read(gauge, (20, 80), 0.1), gauge.next_bytes), (None, 160 * MIB));
-        assert_eq!(read(gauge, (80, 0), 0.5), Some(Warmth::Lasting));
+    fn or_once_it_gets_no_warmer_unless_it_is_cold() {
+        for (left_mib, expected) in [(50, Some(20)), (500, None)] {
+            let mut gauge = Gauge::default();
+            let warm_at = (0..600).step_by(2).find(|&at| {
+                gauge.has_stalled(&fetched((10, left_mib), 2.0), Duration::from_secs(at));
+                read(&mut gauge, (10, left_mib), 2.0)
+            });
+            assert_eq!(warm_at, expected);
+        }
     }
 }

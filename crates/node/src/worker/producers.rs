@@ -2,8 +2,8 @@
 //!
 //! A producer has one *home* in a generation, which fences its older streams, skips repeats, which it knows by their
 //! [digests], and refuses anything else but the next batch. The home admits each batch to the same epoch as the row that
-//! records its offset, so any commit has a prefix of the batches and says how long it is. A stream ends with its
-//! generation; the next home starts from the committed offset.
+//! records its offset, so any commit has a prefix of the batches and says how long it is. The next generation's
+//! home starts from the committed offset, and the stream is [resumed](super::resumption) there.
 //!
 //! Streams are ordered by when they reached the cluster, as an opening can take seconds to reach the home. It carries its
 //! age there, so no two clocks are compared. A home knows only its own generation's streams, so an opening that was held up
@@ -38,7 +38,7 @@ use super::inbox::Origin;
 use super::offsets::Key;
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
-use crate::network::{Encoded, Link, Purpose, Token, unavailable};
+use crate::network::{Encoded, Fence, Link, Purpose, Token, unavailable};
 
 /// Batches that are further apart than this are taken to be new ones, and not a backlog that is being resent.
 const RESEND_GAP: Duration = Duration::from_millis(15);
@@ -53,6 +53,8 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TOKEN_COUNTER_BITS: u32 = 12;
 /// Marks a table's latest token if another table has given that out.
 const ADOPTED: u64 = 1 << 63;
+/// A stream's rank is a generation, followed by a counter of so many bits.
+const RANK_COUNTER_BITS: u32 = 32;
 
 /// The producers whose home is one assignment.
 #[derive(Default)]
@@ -105,6 +107,10 @@ struct StreamId {
 struct Position {
     /// The only stream that may send.
     newest_stream: StreamId,
+    /// The rank of its [`Fence`], or before any has opened the one that is committed.
+    rank: u64,
+    /// The highest rank that has been committed, or admitted with a batch.
+    written_rank: u64,
     /// The last offset admitted.
     offset: Offset,
     /// The latest fencing token.
@@ -118,12 +124,30 @@ struct Position {
 }
 
 /// Where a producer stood when a stream was opened.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Opened {
     /// The last offset that older streams have had admitted.
     pub admitted: u64,
     /// The latest fencing token.
     pub token: u64,
+    pub fence: Fence,
+}
+
+/// What a stream is opened with.
+#[derive(Clone)]
+pub(super) struct Opening {
+    /// When its call reached the cluster.
+    pub arrived: Instant,
+    pub token: Token,
+    /// What it got at its first opening, if this is a later one.
+    pub fence: Option<Fence>,
+}
+
+impl Opening {
+    /// That of a call which arrived this long ago.
+    pub(super) fn first(age: Duration, token: Token) -> Self {
+        Self { arrived: Instant::now() - age, token, fence: None }
+    }
 }
 
 /// What a home answers: `Opened`, `Admitted` to each batch, and later `Acknowledged` to each that it took.
@@ -135,15 +159,15 @@ enum FromHome {
 }
 
 impl Shared {
-    /// Opens a stream whose call arrived this long ago.
-    pub(super) async fn open_stream(
-        &self,
-        key: Key,
-        age: Duration,
-        token: Token,
-    ) -> Result<(Box<dyn Producer>, Opened)> {
-        let arrived = Instant::now() - age;
-        let opened = self.patiently(|| self.try_open_stream(key.clone(), arrived, token)).await;
+    /// Opens a stream that outlasts generations.
+    pub(super) async fn produce(self: Arc<Self>, key: Key, opening: Opening) -> Result<Box<dyn Producer>> {
+        let (stream, Opened { fence, .. }) = self.open_stream(key.clone(), opening.clone()).await?;
+        Ok(self.resumable(stream, key, Opening { fence: Some(fence), ..opening }))
+    }
+
+    /// Opens a stream for one generation.
+    pub(super) async fn open_stream(&self, key: Key, opening: Opening) -> Result<(Box<dyn Producer>, Opened)> {
+        let (opened, token) = (self.patiently(|| self.try_open_stream(key.clone(), &opening)).await, opening.token);
         // Ages are estimates, so a stream that loses by its age may yet be the newer. Only its producer knows.
         let (stream, opened) =
             opened.map_err(|error| if error.state == SqlState::FENCED { unavailable(error.message) } else { error })?;
@@ -154,9 +178,11 @@ impl Shared {
         }
     }
 
-    async fn try_open_stream(&self, key: Key, arrived: Instant, token: Token) -> Result<(Box<dyn Producer>, Opened)> {
-        self.check_not_held_up(&key, arrived)?;
-        let purpose = |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed(), token);
+    async fn try_open_stream(&self, key: Key, opening: &Opening) -> Result<(Box<dyn Producer>, Opened)> {
+        self.check_not_held_up(&key, opening)?;
+        let Opening { arrived, token, fence } = opening;
+        let purpose =
+            |generation| Purpose::Produce(generation, key.0, key.1.clone(), arrived.elapsed(), *token, fence.clone());
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
         let peers = self.calls.live_peers.clone();
@@ -174,7 +200,7 @@ impl Shared {
             let assignment = self.assignment()?;
             let home = home_in(&assignment.terms.ownership);
             if home == assignment.me {
-                let (stream, opened) = self.open_at_home(assignment, key, arrived, token).await?;
+                let (stream, opened) = self.open_at_home(assignment, key, opening).await?;
                 return Ok((Box::new(stream), opened));
             }
             let dialling = assignment.dial(&self.environment, home, purpose(assignment.terms.generation));
@@ -191,9 +217,9 @@ impl Shared {
         Ok((Box::new(Away(batches)), opened))
     }
 
-    /// Fails if a stream had `arrived` while a generation ran that has ended since.
-    fn check_not_held_up(&self, key: &Key, arrived: Instant) -> Result<()> {
-        if arrived + MAX_OVERLAP < *self.assignment_ended_at.lock() {
+    /// Fails if a new stream had arrived while a generation ran that has ended since.
+    fn check_not_held_up(&self, key: &Key, opening: &Opening) -> Result<()> {
+        if opening.fence.is_none() && opening.arrived + MAX_OVERLAP < *self.assignment_ended_at.lock() {
             return Err(
                 SqlState::FENCED.error(format!("a stream of producer \"{}\" was held up through a recovery", key.1))
             );
@@ -205,23 +231,27 @@ impl Shared {
         &self,
         assignment: Arc<WorkerAssignment>,
         key: Key,
-        arrived: Instant,
-        token: Token,
+        opening: &Opening,
     ) -> Result<(AtHome, Opened)> {
-        self.check_not_held_up(&key, arrived)?;
+        self.check_not_held_up(&key, opening)?;
+        let Opening { arrived, token, .. } = *opening;
         let stream = StreamId { arrived, number: assignment.producers.streams_opened.fetch_add(1, Ordering::Relaxed) };
         let snapshot = confirm_home(&self.snapshots, &assignment).await?;
-        let by_name = digests::key_by_name(snapshot.catalog.get(key.0).map_or("", |table| &table.name), &key.1);
-        // The first two matter only for the generation's first stream, before which no commit can have changed them.
-        let (offset, committed, of_name) = futures::try_join!(
+        let table = snapshot.catalog.get(key.0).map_or("", |table| &table.name);
+        let by_name = digests::key_by_name(table, &key.1);
+        // All but the last matter only for the generation's first stream, before which no commit can have changed them.
+        let (offset, rank, committed, of_name) = futures::try_join!(
             digests::committed_offset(&*snapshot, key.0, &key.1),
+            digests::committed_rank(&*snapshot, key.0, &key.1),
             digests::committed_token(&*snapshot, key.0, &key.1),
             digests::committed_token(&*snapshot, by_name.0, &by_name.1)
         )?;
-        let Position { newest_stream: newest, token: latest, renames, undecided, .. } = {
+        let Position { newest_stream: newest, rank, token: latest, renames, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
             let first = Position {
                 newest_stream: stream,
+                rank,
+                written_rank: rank,
                 offset,
                 token: committed,
                 renames: 0,
@@ -232,8 +262,24 @@ impl Shared {
             if of_name & !ADOPTED > position.token & !ADOPTED {
                 position.token = of_name | ADOPTED;
             }
-            if !is_outdated(token, position.token) && stream >= position.newest_stream {
-                position.newest_stream = stream;
+            let (is_newest, rank) = match &opening.fence {
+                Some(fence) => {
+                    let is_renamed = fence.table != table || position.renames > 0 && position.token > 0;
+                    if is_renamed || fence.rank < position.rank.max(1) || is_outdated(token, position.token) {
+                        return Err(taken_over(&key.1));
+                    }
+                    (true, fence.rank)
+                }
+                None => {
+                    let first = assignment.terms.generation.0 << RANK_COUNTER_BITS;
+                    (
+                        !is_outdated(token, position.token) && stream >= position.newest_stream,
+                        first.max(position.rank) + 1,
+                    )
+                }
+            };
+            if is_newest {
+                (position.newest_stream, position.rank) = (stream, rank);
                 position.token = token_after(position.token, token, snapshot.commit.epoch);
             }
             position.clone()
@@ -248,9 +294,20 @@ impl Shared {
         if token == Token::Wanted || !is_own(latest) && latest != committed || latest & !ADOPTED > of_name {
             commit_token(&assignment, &key, &by_name).await?;
         }
-        let opened = Opened { admitted: page.last, token: latest };
+        let fence = Fence { rank: if newest == stream { rank } else { 0 }, table: table.into() };
+        let opened = Opened { admitted: page.last, token: latest, fence };
         Ok((
-            AtHome { assignment, snapshots: self.snapshots.clone(), key, stream, token, renames, page, refused: None },
+            AtHome {
+                assignment,
+                snapshots: self.snapshots.clone(),
+                key,
+                stream,
+                rank,
+                token,
+                renames,
+                page,
+                refused: None,
+            },
             opened,
         ))
     }
@@ -260,14 +317,12 @@ impl Shared {
         &self,
         generation: Generation,
         key: Key,
-        age: Duration,
-        token: Token,
+        opening: Opening,
         link: Link,
     ) -> Result<()> {
-        let (Link { sender, mut receiver }, arrived) = (link, Instant::now() - age);
-        let opened =
-            async { self.open_at_home(self.assignment_in(generation).await?, key, arrived, token).await }.await;
-        sender.send(&FromHome::Opened(opened.as_ref().map(|(_, opened)| *opened).map_err(Clone::clone))).await?;
+        let Link { sender, mut receiver } = link;
+        let opened = async { self.open_at_home(self.assignment_in(generation).await?, key, &opening).await }.await;
+        sender.send(&FromHome::Opened(opened.as_ref().map(|(_, opened)| opened.clone()).map_err(Clone::clone))).await?;
         let (mut producer, _) = opened?;
 
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
@@ -354,6 +409,8 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
+    /// That of its [`Fence`], unless it has been fenced.
+    rank: u64,
     token: Token,
     /// [`Position::renames`], as of the opening or of the last [check](Self::check_new_name).
     renames: u64,
@@ -486,6 +543,7 @@ impl AtHome {
             let (mut next, mut puts) = (last.clone(), vec![put.clone()]);
             puts.extend(digests::advance(*table, name, &mut next, digest));
             puts.push(offsets::put(*table, name, &next));
+            puts.push(digests::put_rank(&self.key, self.rank));
             let transaction = Transaction { puts, binding: binding.clone(), ..Transaction::default() };
             // The last offset keeps it behind any earlier batches that still wait.
             let offsets = Vec::from_iter((last.last > 0).then(|| (*table, name.clone(), last)));
@@ -518,6 +576,10 @@ impl AtHome {
         let offset = self.own_offset(&mut positions)?;
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
+        if positions.get_mut(&self.key).is_some_and(|it| std::mem::replace(&mut it.written_rank, self.rank) < self.rank)
+        {
+            writes.push(Write::Put(digests::put_rank(&self.key, self.rank)));
+        }
         let pending = assignment.inbox.admit_batch(
             capacity,
             Batch { writes, offsets },

@@ -117,6 +117,45 @@ async fn a_batch_for_a_table_that_has_been_dropped_is_not_acknowledged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn streams_go_on_through_the_loss_and_the_return_of_another_worker() {
+    let (rig, a, b) = Rig::start().await;
+    let (mut streams, mut acknowledgements) = (Vec::new(), Vec::new());
+    for name in PRODUCERS {
+        streams.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap());
+    }
+    for offset in 1..=200 {
+        for stream in &mut streams {
+            acknowledgements.push(stream.send(offset, batch(offset as i64)).await.unwrap());
+        }
+        match offset {
+            20 => rig.cut_off("b"),
+            60 => rig.cut_off("nobody"),
+            _ => tokio::time::sleep(Duration::from_millis(300)).await,
+        }
+    }
+    drop(streams);
+    futures::future::try_join_all(acknowledgements).await.unwrap();
+    assert!(b.is_serving());
+    assert_eq!(rows(&a).await, Vec::from_iter((1..=200).flat_map(|row| [row; PRODUCERS.len()])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_was_fenced_unawares_is_not_resumed() {
+    let (rig, a, _b) = Rig::start().await;
+    let mut older = Vec::new();
+    for name in PRODUCERS {
+        older.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap());
+        a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
+    }
+    rig.cut_off("b");
+    tokio::time::sleep(MINUTE).await;
+    for mut stream in older {
+        assert_eq!(stream.send(2, batch(2)).await.err().unwrap().state, SqlState::UNAVAILABLE);
+    }
+    assert_eq!(rows(&a).await, [1; PRODUCERS.len()]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silent() {
     let (rig, a, b) = Rig::start().await;
     let mut unacknowledged = Vec::new();
@@ -124,7 +163,7 @@ async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silen
         a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
     }
     for name in PRODUCERS {
-        unacknowledged.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap().send(2, batch(-2)).await.unwrap());
+        unacknowledged.push(b.produce(TABLE, name, Duration::ZERO).await.unwrap().send(2, batch(-2)).await.unwrap());
     }
     rig.cut_off("b");
     for lost in unacknowledged {

@@ -119,7 +119,6 @@ struct Shared {
     unmerged_bytes: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
-    are_merges_paused: watch::Sender<bool>,
 }
 
 struct Arrangement {
@@ -208,7 +207,6 @@ impl State {
             unflushed_bytes: AtomicU64::new(0),
             unmerged_bytes: AtomicU64::new(0),
             stored: watch::Sender::new(()),
-            are_merges_paused: watch::Sender::new(false),
         });
         let (flushes, queue) = mpsc::unbounded_channel();
         let merging = prompt.for_class(Class::Merges);
@@ -393,12 +391,7 @@ impl State {
 
     /// The memory that is needed for runs which pile up behind a small merge. If writers wait, it falls to nothing.
     pub fn unmerged_bytes(&self) -> u64 {
-        if *self.shared.are_merges_paused.borrow() { 0 } else { self.shared.unmerged_bytes.load(Ordering::Relaxed) }
-    }
-
-    /// While merges are paused, the stored runs stay as they are, and flushes only add to them.
-    pub fn pause_merges(&mut self, are_paused: bool) {
-        self.shared.are_merges_paused.send_if_modified(|were| std::mem::replace(were, are_paused) != are_paused);
+        self.shared.unmerged_bytes.load(Ordering::Relaxed)
     }
 
     /// Has large merges give way to the epoch that begins now, as far as they can afford to.

@@ -33,10 +33,8 @@ pub struct Prefetcher {
     fetches_largest_first: bool,
 }
 
-/// The bytes that one fetch was to have in the cache, and those of them that were not there.
+/// The bytes that one fetch found missing from the cache.
 pub struct Fetched {
-    /// All.
-    pub wanted_bytes: u64,
     /// Those that it has fetched.
     pub cold_bytes: u64,
     /// Those that it has left for a later fetch.
@@ -121,7 +119,7 @@ impl Prefetcher {
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Fetched { wanted_bytes: self.wanted.bytes(), cold_bytes, left_bytes, took: began.elapsed() })
+        Ok(Fetched { cold_bytes, left_bytes, took: began.elapsed() })
     }
 
     /// Copies segments from their `owner`'s disk cache to this one's.

@@ -92,11 +92,6 @@ impl Wanted {
         self.fitting.keys().map(|it| it.segment)
     }
 
-    /// Their size.
-    pub fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
     /// Removes the segments of the runs that are only `old`, and adds those of the runs that are only `new`.
     fn replace_runs(&mut self, owner: WorkerIndex, old: &[Arc<Run>], new: &[Arc<Run>]) {
         let mut runs = Vec::from_iter(old.iter().map(|run| (run, -1)).chain(new.iter().map(|run| (run, 1))));
@@ -276,7 +271,7 @@ mod tests {
                 };
                 let mut expected = Vec::from_iter(all.into_iter().scan(0, fits));
                 assert_eq!(Vec::from_iter(wanted.segments()), expected);
-                assert_eq!(wanted.bytes(), expected.iter().map(|it| it.extent.len).sum::<u64>());
+                assert_eq!(wanted.bytes, expected.iter().map(|it| it.extent.len).sum::<u64>());
                 let objects = BTreeSet::from_iter(expected.iter().map(|it| it.extent.object));
                 assert!(wanted.objects.keys().eq(&objects));
                 lost += missing.iter().filter(|it| confirmed.contains(*it)).count();

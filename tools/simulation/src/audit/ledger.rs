@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::catalog::{Column, Definition, Expiry, Relation};
-use seamline_core::{Catalog, RelationId};
+use seamline_core::{Catalog, Generation, RelationId};
 use seamline_model::{Row, Value, pick};
 
 use crate::marks::Mark;
@@ -60,9 +60,12 @@ pub struct Stream {
     pub batches: Vec<Batch>,
     pub acknowledged: usize,
     pub committed: usize,
-    /// How many streams have begun to open, and the latest of those that is open.
+    /// How many streams have begun to open.
     pub openings: usize,
-    pub newest_open: usize,
+    /// The latest of those that has opened, and the generation that had last committed then.
+    pub newest_open: (usize, Generation),
+    /// The latest that has had a batch acknowledged.
+    pub newest_acknowledged: usize,
     /// What was committed before the latest commit.
     committed_before: usize,
     rows: BTreeMap<Row, Row>,

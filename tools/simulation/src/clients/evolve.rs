@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::{ColumnChange, Constant, Definition, Expiry, Kind, Relation, View, ViewState};
-use seamline_core::cluster::{Cluster, Command, Outcome, Read};
+use seamline_core::cluster::{Cluster, Command, LoadPart, Outcome, Read};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::plan::{Aggregate, Plan};
 use seamline_core::write::{Action, Dml, Put, Transaction, Write};
@@ -108,9 +108,15 @@ impl Session {
             SqlState::OUTCOME_UNKNOWN => SqlState::UNAVAILABLE.error(error.message),
             _ => lost_race(error),
         };
-        let staging = self.worker.command(Command::Stage(table.clone().into())).await.map_err(untouched)?.relations[0];
+        let is_resumable = rows.len() > 5;
+        let stage = if is_resumable { Command::StageLoad } else { Command::Stage };
+        let staging = self.worker.command(stage(table.clone().into())).await.map_err(untouched)?.relations[0];
         let write = |rows| self.write(Write::Put(Put::new(staging, self.typed(rows, &table.columns))));
-        let outcome = match futures::future::try_join_all(rows.chunks(5).map(write)).await {
+        let staged = match is_resumable {
+            true => self.stage_part(staging, rows, table).await,
+            false => futures::future::try_join_all(rows.chunks(2).map(write)).await.map(drop),
+        };
+        let outcome = match staged {
             Ok(_) if put.is_some() => {
                 let (puts, command) = (Vec::from_iter(put), Some(move_them(staging).into()));
                 let write = Write::Transaction(Transaction { puts, command, ..Transaction::default() });
@@ -123,6 +129,28 @@ impl Session {
             let _ = self.worker.command(Command::Cancel(staging)).await;
         }
         outcome
+    }
+
+    /// Writes `rows` as one part of a load from files, which goes on in one generation after another.
+    async fn stage_part(&self, staging: RelationId, rows: &[Row], table: &Relation) -> Result<()> {
+        let mut part = LoadPart { staging, number: 0, generation: self.worker.snapshot().await?.generation(), rows: 0 };
+        loop {
+            let writing = async {
+                let mut commits = Vec::new();
+                for (rows, before) in rows[part.rows as usize..].chunks(5).zip((part.rows..).step_by(5)) {
+                    let rows = self.typed(rows, &table.columns);
+                    commits.push(self.worker.stage_rows(LoadPart { rows: before, ..part }, rows).await?);
+                    sleep(dice::millis(0..200)).await;
+                }
+                futures::future::try_join_all(commits).await
+            };
+            match writing.await {
+                Err(error) if error.state == SqlState::UNAVAILABLE => sleep(dice::millis(0..3_000)).await,
+                written => return written.map(drop),
+            }
+            part = self.worker.resume_part(&*self.worker.snapshot().await?, part).await?;
+            Mark::LoadResumed.hit_if(part.rows > 0);
+        }
     }
 
     /// Adds a column; or widens, renames or drops one that no view reads.

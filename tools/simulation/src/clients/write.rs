@@ -10,7 +10,7 @@ use seamline_core::catalog::Column;
 use seamline_core::cluster::{Cluster, Digest, StreamBatch};
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::write::{Action, Dml, Put, Write};
-use seamline_core::{RelationId, Result, SqlState, ipc};
+use seamline_core::{Generation, RelationId, Result, SqlState, ipc};
 use seamline_model::{Op, Row, batch_of, texts_of};
 use tokio::time::sleep;
 
@@ -29,9 +29,10 @@ impl Session {
             stream.openings
         };
         let mut producer = self.worker.produce(table, &index.to_string(), Duration::ZERO).await?;
+        let opened_in = world.audit().latest().expect("a commit").commit.generation;
         let (contemporaries, first, last) = {
             let stream = &mut world.audit().ledger.streams[index];
-            stream.newest_open = stream.newest_open.max(opening);
+            stream.newest_open = stream.newest_open.max((opening, opened_in));
             let is_loaded_once = matches!(PRODUCERS[index], Table::Static | Table::Counters);
             let last = if is_loaded_once { 1 } else { stream.batches.len() + dice::within(1..10) };
             (stream.openings, (stream.acknowledged + dice::within(0..2)).clamp(1, last), last)
@@ -41,12 +42,15 @@ impl Session {
         for offset in first..=last {
             let columns =
                 world.audit().latest().expect("a commit").catalog.get(table).expect("a table").columns.clone();
-            let (batch, is_fenced, is_new) = {
+            let (batch, fenced_until, is_new) = {
                 let stream = &mut world.audit().ledger.streams[index];
                 let is_new = offset > stream.batches.len();
                 stream.batches.extend(is_new.then(|| random_batch(index, offset, &columns)));
                 Mark::BatchRepeated.hit_if(offset <= stream.committed);
-                (stream.batches[offset - 1].clone(), stream.newest_open > contemporaries, is_new)
+                // A newer stream fences it for the rest of that generation, and for good once it has had a batch acknowledged.
+                let by_opening = (stream.newest_open.0 > contemporaries).then_some(stream.newest_open.1);
+                let for_good = (stream.newest_acknowledged > contemporaries).then_some(Generation(u64::MAX));
+                (stream.batches[offset - 1].clone(), for_good.or(by_opening), is_new)
             };
             let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
             let put = Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) };
@@ -73,10 +77,13 @@ impl Session {
                 let mut audit = world.audit();
                 let is_committed = offset <= audit.ledger.streams[index].committed;
                 assert!(is_committed, "offset {offset} of producer {index} is acknowledged, but not committed");
+                let generation = audit.at(epoch).commit.generation;
+                let is_fenced = Some(generation) <= fenced_until;
                 assert!(!is_fenced, "offset {offset} of producer {index} is acknowledged on a stream that was fenced");
-                audit.at(epoch);
+                Mark::StreamResumed.hit_if(offset > first && generation > opened_in);
                 let stream = &mut audit.ledger.streams[index];
                 stream.acknowledged = stream.acknowledged.max(offset);
+                stream.newest_acknowledged = stream.newest_acknowledged.max(opening);
                 Ok(())
             }));
             if is_new {

@@ -4,6 +4,7 @@
 //! so [`balance`] makes as few as it can.
 
 mod balance;
+mod neighbourhoods;
 mod ring;
 mod stragglers;
 #[cfg(test)]
@@ -62,17 +63,19 @@ impl Placer {
         Ownership::new((0..).take(partitions).map(|partition| ring[places.owner(partition)]).collect())
     }
 
-    /// Shares for the `successors` that are even, but for their weights.
+    /// Shares for the `successors` that are [balanced](Self::is_balanced).
     pub(crate) fn share_evenly(&mut self, before: Members, successors: &[&str]) -> Ownership {
         let (places, ownership) = (places_among(before.0, successors), before.1);
         let owners = Vec::from_iter((0..).take(ownership.partition_count()).map(|it| places[ownership.owner(it)]));
         let unmoved = owners.iter().copied().collect::<Option<_>>().map(Ownership::new);
-        if let Some(unmoved) = unmoved.filter(|it| self.is_balanced((successors, it))) {
-            unmoved
+        if let Some(unmoved) = unmoved.as_ref().filter(|it| self.is_balanced((successors, it))) {
+            unmoved.clone()
         } else if self.has_second_homes {
             let anchors = self.plan_anchors(before, &owners, successors);
             let order = ring::order(&owners, &anchors, &self.zones(successors));
-            ring::arrange(&owners, &order, &self.weights(successors))
+            let nearby = unmoved.and_then(|it| neighbourhoods::even_out(&it, &order));
+            let nearby = nearby.filter(|it| self.is_balanced((successors, it)));
+            nearby.unwrap_or_else(|| ring::arrange(&owners, &order, &self.weights(successors)))
         } else {
             balance::balance(owners, successors.len())
         }
@@ -117,9 +120,15 @@ impl Placer {
         self.has_second_homes.then(|| ring::second_homes(ownership, &self.zones(names)))
     }
 
-    /// Whether each worker's share is within one partition of its due.
+    /// Whether each worker's share is within one partition of its due, or on a large ring [within an eighth](neighbourhoods).
     pub(crate) fn is_balanced(&self, members: Members) -> bool {
-        self.stragglers.is_balanced(members)
+        let tolerated = neighbourhoods::tolerated(members.1.partition_count(), members.0.len());
+        match tolerated
+            .filter(|_| self.has_second_homes && !members.0.iter().any(|it| self.stragglers.is_straggler(it)))
+        {
+            Some(tolerated) => shares(members).iter().all(|share| tolerated.contains(share)),
+            None => self.stragglers.is_balanced(members),
+        }
     }
 
     fn zones(&self, names: &[&str]) -> Vec<Zone<'_>> {

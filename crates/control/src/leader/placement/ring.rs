@@ -25,22 +25,33 @@ use super::zones::{self, Zone};
 
 /// How many workers share a lost one's partitions, if the cluster has so many. Each then has an eighth more to do. A wider spread
 /// would gain little, and every worker that gains partitions has more runs to read for a while.
-const FAILOVER_SPREAD: usize = 8;
+pub(super) const FAILOVER_SPREAD: usize = 8;
 
-/// An anchor for each worker. Those that lack one in `anchors` are spaced evenly over the partitions that lack `owners`, or else
-/// over the ring.
+/// An anchor for each worker. Those that lack one in `anchors` are spaced evenly over the partitions that are most in need of them.
 pub(super) fn anchor_all(
     owners: &[Option<WorkerIndex>],
     mut anchors: Vec<Option<Partition>>,
     zones: &[Zone],
 ) -> Vec<Partition> {
-    let has_unowned = owners.contains(&None);
-    let spots = Vec::from_iter((0..).zip(owners).filter(|(_, it)| it.is_none() == has_unowned).map(|(spot, _)| spot));
     let newcomers = zones::interleave((0..anchors.len()).filter(|&worker| anchors[worker].is_none()), zones);
+    let spots = neediest(owners, anchors.len(), newcomers.len());
     for (nth, &worker) in newcomers.iter().enumerate() {
         anchors[worker] = Some(spots[(2 * nth + 1) * spots.len() / (2 * newcomers.len())]);
     }
     anchors.into_iter().flatten().collect()
+}
+
+/// The partitions that lack `owners`. Or else those of the workers that have more than their due, as after a loss nearby, if that is
+/// half of what so many `newcomers` are due. Or else all.
+fn neediest(owners: &[Option<WorkerIndex>], workers: usize, newcomers: usize) -> Vec<Partition> {
+    let (due, mut shares) = (owners.len().div_ceil(workers), vec![0usize; workers]);
+    owners.iter().flatten().for_each(|&owner| shares[owner] += 1);
+    let surplus: usize = shares.iter().map(|share| share.saturating_sub(due)).sum();
+    let (has_unowned, has_surplus) = (owners.contains(&None), 2 * surplus >= newcomers * due);
+    let is_needy = |owner: &Option<_>| owner.is_none_or(|it: usize| !has_unowned && (!has_surplus || shares[it] > due));
+    let mut spots = Vec::from_iter((0..).zip(owners).filter(|(_, owner)| is_needy(owner)).map(|(spot, _)| spot));
+    start_after_widest_gap(&mut spots, owners.len());
+    spots
 }
 
 /// The order of workers on the ring: that of their `anchors`. Those that own nothing yet then move to where zones alternate.
@@ -79,15 +90,18 @@ pub(super) fn arrange(owners: &[Option<WorkerIndex>], order: &[WorkerIndex], wei
 pub(super) fn arcs(ownership: &Ownership, workers: usize) -> Vec<Vec<Partition>> {
     let (mut arcs, count) = (vec![Vec::new(); workers], ownership.partition_count());
     (0..).take(count).for_each(|partition| arcs[ownership.owner(partition)].push(partition));
-    for arc in &mut arcs {
-        let gap_before = |at: &usize| {
-            let previous = arc[(at + arc.len() - 1) % arc.len()];
-            (usize::from(arc[*at]) + count - usize::from(previous)) % count
-        };
-        let start = (0..arc.len()).rev().max_by_key(gap_before).unwrap_or(0);
-        arc.rotate_left(start);
-    }
+    arcs.iter_mut().for_each(|arc| start_after_widest_gap(arc, count));
     arcs
+}
+
+/// Turns some sorted partitions of a ring that has `count`.
+fn start_after_widest_gap(arc: &mut [Partition], count: usize) {
+    let gap_before = |at: &usize| {
+        let previous = arc[(at + arc.len() - 1) % arc.len()];
+        (usize::from(arc[*at]) + count - usize::from(previous)) % count
+    };
+    let start = (0..arc.len()).rev().max_by_key(gap_before).unwrap_or(0);
+    arc.rotate_left(start);
 }
 
 /// For each partition, the worker that keeps it cached beside its owner: the nearest on its side that is in another zone, or else

@@ -131,6 +131,45 @@ fn when_workers_join_the_others_fetch_next_to_nothing() {
 }
 
 #[test]
+fn a_join_among_many_moves_eight_boundaries_and_only_the_newcomer_fetches() {
+    for (partitions, workers) in [(4096, 120), (1024, 120), (1024, 24), (1024, 12)] {
+        let before = Cluster::new(partitions, workers);
+        let after = before.with(&mut Placer::new(true), &["x"]);
+        assert!(Placer::new(true).is_balanced(after.members()) && after.has_one_arc_each());
+        let moves = Vec::from_iter(before.owners().into_iter().zip(after.owners()).filter(|(old, new)| old != new));
+        let donors = BTreeSet::from_iter(moves.iter().filter(|(_, new)| *new == "x").map(|(old, _)| old));
+        let new_owners = BTreeSet::from_iter(moves.iter().map(|(_, new)| new));
+        assert!(donors.len() == 2 && new_owners.len() <= 7, "{donors:?} and {new_owners:?} of {workers}");
+        assert!(before.cold_owners(&after).iter().all(|it| *it == "x"), "{partitions} among {workers}");
+    }
+}
+
+#[test]
+fn a_replacement_under_a_new_name_relieves_those_who_have_shared_the_loss() {
+    let before = Cluster::new(4800, 120);
+    for lost in [0, 2, 37, 60, 119] {
+        let after = before.without(&[lost]).unwrap().with(&mut Placer::new(true), &["x"]);
+        assert!(after.largest_share() <= 41 && after.has_one_arc_each(), "{} after {lost}", after.largest_share());
+    }
+}
+
+#[test]
+fn shares_stay_within_an_eighth_and_in_arcs_as_a_cluster_grows_and_shrinks() {
+    let (mut placer, mut cluster) = (Placer::new(true), Cluster::new(1024, 10));
+    for step in 0..160 {
+        cluster = match step {
+            ..100 => cluster.with(&mut placer, &[format!("x{step}").leak()]),
+            _ => cluster.without(&[step * 7 % cluster.names.len()]).unwrap().with(&mut placer, &[]),
+        };
+        let due = 1024.0 / cluster.names.len() as f64;
+        assert!(
+            cluster.largest_share() as f64 <= (due * 1.125).max(due.ceil()) && cluster.has_one_arc_each(),
+            "{step}"
+        );
+    }
+}
+
+#[test]
 fn newcomers_keep_their_places_when_one_joins_first_or_a_member_is_lost() {
     let (mut placer, before) = (Placer::new(true), Cluster::new(1024, 24));
     let planned = before.with(&mut placer, &["x", "y"]).owners();

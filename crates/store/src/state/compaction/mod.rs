@@ -80,7 +80,6 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             match shared.objects.write_ranges(store, Vec::from_iter(parts), errand).await {
                 Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
                 written => {
-                    let _ = shared.are_merges_paused.subscribe().wait_for(|are_paused| !are_paused).await;
                     for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?.as_chunks().0) {
                         slice.install(&mut arrangement.runs.lock(), written.clone());
                     }
