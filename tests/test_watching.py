@@ -94,6 +94,20 @@ def test_metrics_and_costs_follow_what_happens(cluster):
     assert fetch(f"{worker.http}/health")[0] == fetch(f"{worker.http}/ready")[0] == 200
 
 
+def test_the_phases_of_a_commit_add_up_to_its_staleness(cluster, page):
+    cluster.sql(*ORDERS, "SELECT * FROM totals")
+    cluster.pass_commits(2)
+    phases = {it.phase: it for it in cluster.sql("SELECT * FROM seamline.phases")}
+    in_turn = "period epoch commit_barrier all_uploads previous_commit lookups catalog mirror log".split()
+    assert sum(phases[name].max_seconds for name in in_turn) == pytest.approx(phases["staleness"].max_seconds)
+    assert 0 < phases["upload"].median_seconds <= phases["upload"].max_seconds < phases["staleness"].max_seconds
+    assert phases["upload"].slowest_worker in [worker.name for worker in cluster.workers]
+    assert phases["read_log"].max_seconds > 0 < phases["read_rows"].max_seconds
+    assert metrics(cluster.workers[0])["seamline_phase_seconds", "mirror", "max"] > 0
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#phases")).to_contain_text("all_uploads")
+
+
 def test_logs_can_be_json(launch):
     cluster = launch(workers=1, environment={"SEAMLINE_LOG_FORMAT": "json"})
     lines = [json.loads(line) for line in (cluster.folder / "worker-0.log").read_text().splitlines()]
@@ -193,14 +207,21 @@ def test_the_lag_of_sources_and_sinks_grows_while_they_are_held_up_and_falls_aga
         f"CREATE SINK to_topic FROM fed {mock.source('out', primary_key='id')}",
         f"CREATE SINK to_table FROM fed {database.source('received')}",
     )
-    query = "SELECT table_name, lag_seconds FROM seamline.sources UNION ALL SELECT name, lag_seconds FROM seamline.sinks"
+    query = (
+        "SELECT table_name, lag_seconds FROM seamline.sources UNION ALL SELECT name, lag_seconds FROM seamline.sinks"
+    )
 
     def await_behind(*names):
-        is_so = lambda lags: len(lags) == 4 and all(lag is not None and (lag > 4) == (name in names) for name, lag in lags)  # noqa: E731
+        is_so = lambda lags: (
+            len(lags) == 4 and all(lag is not None and (lag > 4) == (name in names) for name, lag in lags)
+        )  # noqa: E731
         until(lambda: is_so(cluster.sql(query)), f"just {names} are behind")
 
     def await_messages(count):
-        until(lambda: metrics(cluster.workers[1]).get(("seamline_source_lag_messages", "fed")) == count, f"{count} are left")
+        until(
+            lambda: metrics(cluster.workers[1]).get(("seamline_source_lag_messages", "fed")) == count,
+            f"{count} are left",
+        )
 
     await_behind()
     with cluster.commits_held():
@@ -219,7 +240,9 @@ def test_the_lag_of_sources_and_sinks_grows_while_they_are_held_up_and_falls_aga
     assert seen["seamline_source_lag_seconds", "fed"] > 4 < seen["seamline_sink_lag_seconds", "to_topic"]
     page.goto(cluster.workers[0].http)
     expect(page.locator("#connectors tbody tr")).to_have_count(4)
-    expect(page.locator("#connectors tr", has_text="to_topic")).to_contain_text(re.compile(r"to kafkadown[\d.]+ (s|min)"))
+    expect(page.locator("#connectors tr", has_text="to_topic")).to_contain_text(
+        re.compile(r"to kafkadown[\d.]+ (s|min)")
+    )
     for broker in 1, 2, 3:
         mock.set_up(broker, True)
     await_behind()
@@ -243,7 +266,10 @@ def test_the_console_stays_small_with_900_views(launch, page):
 
     cluster.sql("INSERT INTO t0 VALUES (1)")
     cluster.create_view("z_paused", "SELECT id * id FROM t0", rate=0)
-    until(lambda: "Views: 1 backfilling, 900 ready (6 of 901 shown; --all lists them)" in status_lines(cluster), "all are counted")
+    until(
+        lambda: "Views: 1 backfilling, 900 ready (6 of 901 shown; --all lists them)" in status_lines(cluster),
+        "all are counted",
+    )
     lines = until(lambda: "z_paused" in str(lines := status_lines(cluster)) and lines, "it is shown")
     assert len(lines) <= 24 and max(map(len, lines)) <= 100
     assert len(until(lambda: (lines := status_lines(cluster, "--all"))[900:] and lines, "all are listed")) < 924
@@ -252,15 +278,24 @@ def test_the_console_stays_small_with_900_views(launch, page):
 def test_a_views_page_has_its_sql_owner_plan_cost_and_staleness(launch, page, monkeypatch):
     monkeypatch.setenv("PGPASSWORD", "secret")
     cluster, name = launch(workers=1), '''team."it's <b>big</b> & v1.0"'''
-    cluster.sql(*ORDERS, f"""CREATE SCHEMA team; CREATE MATERIALIZED VIEW {name} AS SELECT max(customer) FROM totals;
+    cluster.sql(
+        *ORDERS,
+        f"""CREATE SCHEMA team; CREATE MATERIALIZED VIEW {name} AS SELECT max(customer) FROM totals;
         CREATE USER seamline PASSWORD 'secret' ROLE admin; CREATE ROLE ana LOGIN PASSWORD 'secret'; GRANT USAGE ON SCHEMA team TO ana;
-        ALTER MATERIALIZED VIEW {name} OWNER TO ana; COMMENT ON MATERIALIZED VIEW {name} IS 'The <i>last</i> customer'""")
+        ALTER MATERIALIZED VIEW {name} OWNER TO ana; COMMENT ON MATERIALIZED VIEW {name} IS 'The <i>last</i> customer'""",
+    )
     page.goto(cluster.workers[0].http)
     page.fill("[name=user]", "ana")
     page.fill("[name=password]", "secret")
     page.click("#sign-in button")
     page.locator("#costs button", has_text="team.").click()
-    facts = {"Owner": "ana", "Staleness": r"[\d.]+ s", "CPU": r"[\d.]+% of a core", "Stored": r"[\d.]+ \w*B", "Comment": "The <i>last</i> customer"}
+    facts = {
+        "Owner": "ana",
+        "Staleness": r"[\d.]+ s",
+        "CPU": r"[\d.]+% of a core",
+        "Stored": r"[\d.]+ \w*B",
+        "Comment": "The <i>last</i> customer",
+    }
 
     def check():
         expect(page.locator("#page-title")).to_contain_text("team.it's <b>big</b> & v1.0")
@@ -284,7 +319,9 @@ def test_a_write_whose_rows_are_cut_short_counts_all_that_it_wrote(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)")
     writes = ["INSERT INTO t SELECT generate_series(1, 50)", "UPDATE t SET n = 1", "DELETE FROM t"]
     question = json.dumps({"sql": "".join(f"{write} RETURNING id;" for write in writes), "limit": 2}).encode()
-    request = urllib.request.Request(f"{cluster.workers[0].http}/api/sql", question, {"Content-Type": "application/json"})
+    request = urllib.request.Request(
+        f"{cluster.workers[0].http}/api/sql", question, {"Content-Type": "application/json"}
+    )
     results = json.load(urllib.request.urlopen(request, timeout=PATIENCE_S))["results"]
     assert [result["tag"] for result in results] == ["INSERT 0 50", "UPDATE 50", "DELETE 50"]
     assert all(result["truncated"] and len(result["rows"]) == 2 for result in results)
@@ -326,7 +363,9 @@ def test_http_takes_only_tls_and_a_users_password(launch, page, tmp_path, monkey
         with pytest.raises(Exception, match="reset|closed|\\x15"):
             fetch(f"{node.http.replace('https', 'http')}/health")
         for credentials, status in [(None, 401), ("rita:wrong", 401), ("nobody:reads ü", 401), ("rita:reads ü", 200)]:
-            headers = {"Authorization": f"Basic {base64.b64encode(credentials.encode()).decode()}"} if credentials else {}
+            headers = (
+                {"Authorization": f"Basic {base64.b64encode(credentials.encode()).decode()}"} if credentials else {}
+            )
             assert fetch(f"{node.http}/metrics", context=tls, **headers)[0] == status
             assert fetch(f"{own}/api/sql", "SELECT 1", tls, **headers)[0] == status
 

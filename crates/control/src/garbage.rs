@@ -179,9 +179,9 @@ mod tests {
     #[test]
     fn released_objects_include_those_that_came_and_went_between_two_commits() {
         let holdings = |held, next_sequence| {
-            let (held, (failing, changelog_segments, stored)) = (names(held), Default::default());
+            let (held, (failing, changelog_segments, stored, took)) = (names(held), Default::default());
             let manifest = Extent { object: held[0], offset: 0, len: 0, checksum: 0 };
-            Holdings(vec![Upload { manifest, failing, held, changelog_segments, stored, next_sequence }])
+            Holdings(vec![Upload { manifest, failing, held, changelog_segments, stored, next_sequence, took }])
         };
         let (earlier, later) = (holdings("1-1-0 1-1-1 2-0-1", 3), holdings("1-1-1 2-0-4", 6));
         assert_eq!(later.released_since(&earlier, Generation(2)), names("1-1-0 2-0-1 2-0-3 2-0-5"));
@@ -197,6 +197,7 @@ mod tests {
             changelog_segments: vec![],
             stored: vec![],
             next_sequence: 5,
+            took: Default::default(),
         };
         let commit = Commit {
             generation: Generation(2),

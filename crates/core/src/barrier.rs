@@ -104,6 +104,12 @@ impl Default for Allowance {
 pub struct EpochReport {
     /// The changes that it made to tables.
     pub row_count: u64,
+    /// How long the oldest of its writes had waited in the inbox.
+    pub inbox_time: Duration,
+    /// How long the epoch took it by the wall clock, outside its exchanges with peers.
+    pub work_time: Duration,
+    /// How long it spent in those, sending or waiting.
+    pub exchange_time: Duration,
     /// One entry for each view that is backfilling or trails.
     pub builds: Vec<BuildProgress>,
     /// If the epoch is to be committed, the views whose broadcast joins have become too large.

@@ -158,6 +158,8 @@ pub struct Upload {
     pub stored: Vec<ObjectName>,
     /// The worker's objects from this sequence number on are newer than `held`.
     pub next_sequence: u64,
+    /// How long its flush waited for earlier ones, how long it sorted and packed, and how long it then waited for the bucket.
+    pub took: [std::time::Duration; 3],
 }
 
 /// One worker's share of a commit.

@@ -685,6 +685,7 @@ impl Leader {
             nodes,
             last_barrier_at: self.commit.as_ref().map(|commit| commit.barrier_at),
             commits: self.recent_commits.iter().cloned().collect(),
+            phases: Vec::new(),
             sources_down: (self.live().iter().flat_map(|live| &live.sources_down))
                 .map(|((table, _), why)| (*table, why.clone()))
                 .collect(),

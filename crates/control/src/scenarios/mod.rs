@@ -450,6 +450,7 @@ impl Story {
                 held: Vec::new(),
                 changelog_segments: Vec::new(),
                 next_sequence: 0,
+                took: Default::default(),
             };
             news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, Default::default()))));
         }

@@ -4,6 +4,7 @@
 //! `OUTCOME_UNKNOWN`.
 
 mod lookup;
+mod phases;
 mod sessions;
 mod status;
 
@@ -20,6 +21,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use self::lookup::{Lookup, MAX_LOOKUP_BYTES, Top};
+pub use self::phases::{PhaseTimes, ReadPhase};
 pub use self::sessions::{SessionStatus, Sessions, Signal};
 pub use self::status::{
     CacheStats, CommitStatus, Cost, Costs, Lag, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::phases::PhaseTimes;
 use crate::catalog::ViewState;
 use crate::{Addresses, Epoch, Partition, RelationId};
 
@@ -21,6 +22,8 @@ pub struct Status {
     pub last_barrier_at: Option<SystemTime>,
     /// Its own recent commits, oldest first.
     pub commits: Vec<CommitStatus>,
+    /// Those of the last of these commits that had a data epoch.
+    pub phases: Vec<PhaseTimes>,
     /// The tables whose sources are down, each with the reason that some worker gives.
     pub sources_down: BTreeMap<RelationId, String>,
     /// That of each source and sink of which some worker has told one.

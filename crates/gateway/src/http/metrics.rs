@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
-use seamline_core::cluster::{CacheStats, Costs, Snapshot, Status};
+use seamline_core::cluster::{CacheStats, Costs, PhaseTimes, ReadPhase, Snapshot, Status};
 use seamline_sql::{lag_seconds, rejected, unreadable};
 use tokio::time::timeout;
 
@@ -65,6 +65,7 @@ pub(super) async fn scrape(
     if let Some(status) = status {
         metrics.of_cluster(&status, source_lag);
         metrics.of_views(&status);
+        metrics.of_phases(status.phases.into_iter().chain(ReadPhase::recent()));
     }
     Ok(metrics)
 }
@@ -144,6 +145,18 @@ impl Metrics {
         let changes: u64 = commits[first + 1..].iter().map(|commit| commit.row_count).sum();
         let rate = changes as f64 / seconds(commits[first].barrier_at, last.barrier_at).max(f64::MIN_POSITIVE);
         self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
+    }
+
+    fn of_phases(&mut self, phases: impl Iterator<Item = PhaseTimes>) {
+        let times = phases.flat_map(|PhaseTimes { phase, median, p90, max, .. }| {
+            [("median", median), ("p90", p90), ("max", max)]
+                .map(|(name, time)| (vec![label("phase", &phase), label("statistic", name)], time.as_secs_f64()))
+        });
+        self.gauges(
+            "seamline_phase_seconds",
+            "The phases of the last commit, and of this worker's recent reads",
+            times,
+        );
     }
 
     /// Returns the longest lag of a readable table whose source is running, in seconds.

@@ -22,6 +22,7 @@ use super::catalog::LatestCatalog;
 use super::clocks::{self, Clocks};
 use super::collect::{Collector, Published};
 use super::lookups::Lookups;
+use super::phases::PhaseClock;
 use super::scrub::Scrubber;
 use crate::admission::Examiner;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
@@ -48,6 +49,7 @@ struct Term {
     lookups: Lookups,
     clocks: Clocks,
     catalog: LatestCatalog,
+    phases: PhaseClock,
 }
 
 impl Coordinator {
@@ -74,6 +76,7 @@ impl Coordinator {
             lookups: Lookups::new(self.bucket.clone()),
             clocks: Clocks::default(),
             catalog: LatestCatalog::default(),
+            phases: PhaseClock::default(),
         };
         entry.commit.iter().for_each(|last| term.catalog.set(&last.catalog, catalogs.last()));
         let scrubber = Scrubber { bucket: self.bucket.clone(), is_catalog_lost: self.is_catalog_lost.clone() };
@@ -82,7 +85,7 @@ impl Coordinator {
             biased;
             () = self.record(entry, catalogs, records, &term, &events, &published) => {}
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
-            never = self.decide(leader, inputs, to_record, &reads, &term.clocks) => match never {},
+            never = self.decide(leader, inputs, to_record, &reads, &term) => match never {},
             never = self.keep_reserve(&events, published.subscribe()) => match never {},
             never = self.report_symptoms(&events) => match never {},
             never = self.watch_log_members() => match never {},
@@ -100,7 +103,7 @@ impl Coordinator {
         mut inputs: mpsc::Receiver<Input>,
         to_record: mpsc::Sender<Record>,
         reads: &watch::Sender<Reads>,
-        clocks: &Clocks,
+        Term { clocks, phases, .. }: &Term,
     ) -> Infallible {
         let start = Instant::now();
         let mut links: BTreeMap<LinkId, Sender> = BTreeMap::new();
@@ -116,10 +119,12 @@ impl Coordinator {
                 Event::Tick => _ = reads.send_replace(leader.reads(now)),
                 _ => {}
             }
+            phases.hearing(&event);
             for action in leader.step(now, event) {
                 let record = |record| assert!(to_record.try_send(record).is_ok(), "one write to the log at a time");
                 match action {
                     Action::Send(to, mut message) => {
+                        phases.sending(&to, &mut message);
                         if let FromLeader::Status(_, status) = &mut message
                             && let Some(me) =
                                 status.nodes.iter_mut().find(|node| node.is_leader && node.error.is_none())
@@ -166,7 +171,7 @@ impl Coordinator {
             if !has_entry || !unconfirmed.is_empty() && !self.is_in_store(&entry, &unconfirmed).await {
                 return;
             }
-            let last = entry.clone();
+            let (last, looked_up_at) = (entry.clone(), Instant::now());
             entry.number += 1;
             let mut commit = None;
             match record {
@@ -184,9 +189,11 @@ impl Coordinator {
                     entry.commit = Some(completed.clone());
                 }
             }
+            let completed_at = Instant::now();
             if !self.copy_to_store(&last, &entry, is_takeover).await {
                 return;
             }
+            let copied_at = Instant::now();
             if !self.environment.log.append(&entry).await {
                 return;
             }
@@ -196,6 +203,8 @@ impl Coordinator {
                     tracing::info!("generation {} has committed", commit.generation);
                 }
                 tracing::debug!(epoch = commit.epoch.0, lookups = unconfirmed.len(), took = ?began.elapsed(), "published");
+                let steps = [("lookups", looked_up_at), ("catalog", completed_at), ("mirror", copied_at), ("log", Instant::now())];
+                term.phases.published(began, &steps);
                 term.catalog.set(&commit.catalog, catalogs.last());
                 published.send_replace(Some(Arc::new((commit.clone(), holdings))));
                 Event::Published(commit)
@@ -342,7 +351,7 @@ impl Coordinator {
 async fn hear(
     environment: Environment,
     examiner: Examiner,
-    Term { lookups, clocks, catalog }: Term,
+    Term { lookups, clocks, catalog, .. }: Term,
     is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,

@@ -7,6 +7,7 @@ mod clocks;
 mod collect;
 mod lead;
 mod lookups;
+mod phases;
 mod scrub;
 mod standby;
 

@@ -226,7 +226,9 @@ impl WorkerAssignment {
             // It is drawn on only between generations.
             lacks_reserve = lacks_reserve && host.store.bucket().lacks_reserve().await;
             self.inbox.set_congested(lacks_reserve || barrier.congested || sealed.report.is_congested());
-            sealed.report.busy_time = began.elapsed().saturating_sub(mesh.take_time());
+            sealed.report.exchange_time = mesh.take_time();
+            sealed.report.work_time = began.elapsed().saturating_sub(sealed.report.exchange_time);
+            sealed.report.busy_time = sealed.report.work_time;
             if barrier.data_epoch {
                 tracing::debug!(busy = ?sealed.report.busy_time, backlog = ?sealed.report.backlog, cache = ?host.store.stats(), "took in data");
                 self.leader.report(Progress::Rates(self.inbox.producer_rates()));

@@ -29,6 +29,7 @@ use seamline_core::write::{Action, Dml, Put, Replay, RowSizes, Transaction, Writ
 use seamline_core::{Barrier, Catalog, Epoch, EpochReport, ProducerRates, RelationId, Result, SqlState, batches};
 use seamline_dataflow::{Host, Quota, offsets};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::credit_gate::{CreditGate, Ticket};
@@ -93,6 +94,8 @@ struct State {
     /// The rows of the last epoch that was taken, and their tables' rates then.
     taken_rows: BTreeMap<RelationId, u64>,
     taken_rates: BTreeMap<RelationId, Rate>,
+    /// See [`EpochReport::inbox_time`].
+    inbox_time: Duration,
     /// See [`EpochReport::held_back`].
     held_back: Duration,
     /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
@@ -120,6 +123,7 @@ struct Entry {
     is_overdue: bool,
     permit: CapacityPermit,
     receipt: oneshot::Sender<Receipt>,
+    admitted_at: Instant,
 }
 
 /// Where a write comes from. The writes of one origin keep their order.
@@ -197,6 +201,7 @@ impl Inbox {
     /// Adds what it knows to the `report` of the epoch that was taken last.
     pub(super) fn complete(&self, report: &mut EpochReport) {
         if let Some(state) = &*self.state.lock() {
+            report.inbox_time = state.inbox_time;
             report.held_back = state.held_back;
             self.credit_gate.reckon(&state.taken_rows, self.inflow.period(), &state.taken_rates, report);
         }
@@ -318,7 +323,16 @@ impl Inbox {
             if origin == Origin::Statements {
                 self.await_commit(next, taken.next());
             }
-            next.entries.push(Entry { batch, origin, binding, is_outdated: false, is_overdue: false, permit, receipt });
+            next.entries.push(Entry {
+                batch,
+                origin,
+                binding,
+                is_outdated: false,
+                is_overdue: false,
+                permit,
+                receipt,
+                admitted_at: Instant::now(),
+            });
             self.hurry_if_full(state);
         }
         Pending(pending)
@@ -354,6 +368,7 @@ impl Inbox {
             entries = state.next.take_except(paused, fits);
         }
         (state.taken, state.taken_rows, state.taken_rates) = (barrier.epoch, BTreeMap::new(), self.inflow.rates());
+        state.inbox_time = entries.first().map_or(Duration::ZERO, |oldest| oldest.admitted_at.elapsed());
         let (mut writes, mut offsets) = (Vec::new(), BTreeMap::new());
         for Entry { batch, permit, receipt, .. } in entries {
             permit.rows.rows.iter().for_each(|&(table, rows)| *state.taken_rows.entry(table).or_default() += rows);

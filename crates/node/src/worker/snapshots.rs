@@ -21,7 +21,7 @@ use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::{Kind, Relation, View, ViewState};
 use seamline_core::clock::Uptime;
-use seamline_core::cluster::{Lookup, Read, Sample, Snapshot, Stored, Subject};
+use seamline_core::cluster::{Lookup, Read, ReadPhase, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::IndexCandidate;
 use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::subscription::ChangeFeedEvent;
@@ -200,10 +200,13 @@ impl Snapshots {
     async fn learn(self: &Arc<Self>) -> Result<Arc<Pinned>> {
         // Keeps the floor from passing whatever the log is about to say.
         let _meanwhile = self.pin(None);
+        let timer = ReadPhase::Log.begin();
         let Some(Entry { commit: Some(commit), generation, leader, .. }) = self.latest_entry().await? else {
             return Err(unavailable("the cluster is still starting"));
         };
+        drop(timer);
         self.hear_of(commit.epoch);
+        let _timer = ReadPhase::Catalog.begin();
         let reading = self.catalogs.of(&commit, &self.host.store, &leader.address);
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned::new(self.pin(Some(&commit)), commit, catalog, generation)))
@@ -347,10 +350,15 @@ impl Snapshot for Pinned {
         let lists_offsets =
             read.relation == RelationId::OFFSETS && read.selection.filter.is_none() && read.selection.pins.is_empty();
         let listed_columns = lists_offsets.then(|| read.columns.clone());
+        let timer = Arc::new(if lists_offsets { ReadPhase::Offsets } else { ReadPhase::Rows }.begin());
+        let timed = |stream: BoxStream<'static, _>| {
+            let timer = timer.clone();
+            stream.inspect(move |_| _ = &timer).boxed()
+        };
         let reading =
             seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.visible_catalog, read)
                 .or_else(|error| snapshots.judge(epoch, error))
-                .map_ok(|streams| streams.into_iter().map(|stream| self.pinning(stream)).collect());
+                .map_ok(|streams| streams.into_iter().map(|stream| timed(self.pinning(stream))).collect());
         match listed_columns {
             Some(columns) => snapshots.offsets.at(&self.commit, columns, reading).await,
             None => reading.await,

@@ -11,7 +11,8 @@ use futures::{TryStreamExt, stream};
 use seamline_core::access::{Principal, Role};
 use seamline_core::catalog::{Expiry, Relation, View, ViewState};
 use seamline_core::cluster::{
-    Cluster, CommitStatus, Costs, Lag, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
+    Cluster, CommitStatus, Costs, Lag, NodeStatus, PartitionScan, PhaseTimes, Read, ReadPhase, SessionStatus, Snapshot,
+    Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
 use seamline_core::rights::Rights;
@@ -46,6 +47,7 @@ pub enum SystemView {
     Sessions,
     Unreadable,
     TrailingHistory,
+    Phases,
 }
 
 impl SystemView {
@@ -65,6 +67,7 @@ impl SystemView {
         Self::Sessions,
         Self::Unreadable,
         Self::TrailingHistory,
+        Self::Phases,
     ];
 
     pub fn named(name: &str) -> Option<Self> {
@@ -87,6 +90,7 @@ impl SystemView {
             Self::Sessions => "sessions",
             Self::Unreadable => "unreadable",
             Self::TrailingHistory => "trailing_history",
+            Self::Phases => "phases",
         }
     }
 
@@ -169,6 +173,13 @@ impl SystemView {
                 ("query_started_at", TimestampTz),
                 ("state_changed_at", TimestampTz),
             ],
+            Self::Phases => &[
+                ("phase", Text),
+                ("median_seconds", Double),
+                ("p90_seconds", Double),
+                ("max_seconds", Double),
+                ("slowest_worker", Text),
+            ],
             Self::Commits => &[
                 ("epoch", BigInt),
                 ("barrier_at", TimestampTz),
@@ -207,6 +218,7 @@ impl SystemView {
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
+            Self::Phases => cluster.status().await?.phases.into_iter().chain(ReadPhase::recent()).map(phase).collect(),
             Self::Unreadable => unreadable_relations(snapshot).await,
             Self::TrailingHistory => trailing_history(snapshot),
             Self::Users => users(snapshot.catalog()),
@@ -364,6 +376,10 @@ fn session(session: SessionStatus) -> Row {
         session.query_started_at.and_then(at),
         at(session.state_changed_at),
     ]
+}
+
+fn phase(PhaseTimes { phase, median, p90, max, slowest }: PhaseTimes) -> Row {
+    vec![text(phase), text(median.as_secs_f64()), text(p90.as_secs_f64()), text(max.as_secs_f64()), slowest]
 }
 
 fn commit(commit: CommitStatus) -> Row {

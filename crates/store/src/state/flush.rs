@@ -44,6 +44,7 @@ pub(super) struct Checkpoint {
     pub delivered: Vec<Hold>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
+    pub taken_at: Instant,
     pub done: oneshot::Sender<Upload>,
 }
 
@@ -81,6 +82,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 
 async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
     let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
+    let began = Instant::now();
     let mut writer = objects.writer(Errand::Flush);
     let written = Written::by(&mut writer, shared, runs, backlogs, checkpoint.as_ref()).await?;
     let Some(checkpoint) = checkpoint else {
@@ -95,6 +97,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
         objects.stored.lock().push(**name);
         Ok(())
     };
+    let packed_at = Instant::now();
     try_join(writer.finish(), put_changelog_segments).await?;
     written.install(shared);
 
@@ -114,6 +117,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
         changelog_segments,
         stored,
         next_sequence,
+        took: [began - checkpoint.taken_at, packed_at - began, packed_at.elapsed()],
     };
     let _ = checkpoint.done.send(upload);
     objects.store.sweep(&held);

@@ -466,6 +466,7 @@ impl State {
             delivered,
             scans,
             failing,
+            taken_at: tokio::time::Instant::now(),
             done,
         }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::cluster::CacheStats;
+use seamline_core::cluster::{CacheStats, ReadPhase};
 use seamline_core::memory::Account;
 use seamline_core::{Catalog, Epoch, Error, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
@@ -273,6 +273,7 @@ impl Store {
         // Others wait for this fetch, so it must go on while its caller is a cursor that has paused.
         let (bucket, reader) = (self.bucket.clone(), self.manifest_reader.clone());
         detached(async move {
+            let _timer = ReadPhase::Manifest.begin();
             cell.get_or_try_init(|| async { reader.read(&bucket, extent).await.map(Arc::new) }).await.cloned()
         })
         .await

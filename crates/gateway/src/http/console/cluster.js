@@ -33,7 +33,7 @@ async function select(...queries) {
 }
 
 export async function overview() {
-  const [[{ now }], commits, nodes, views, indexes, edges, sources, connectors, unreadable, trailed] = await select(
+  const [[{ now }], commits, nodes, views, indexes, edges, sources, connectors, unreadable, trailed, phases] = await select(
     "SELECT extract(epoch FROM clock_timestamp()) AS now FROM seamline.nodes LIMIT 1",
     `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count,
      held_back_seconds FROM seamline.commits ORDER BY epoch`,
@@ -46,6 +46,7 @@ export async function overview() {
      SELECT name, 'to ' || connector, state, error, lag_seconds, NULL FROM seamline.sinks ORDER BY error, kind, name`,
     "SELECT name, error FROM seamline.unreadable",
     "SELECT extract(epoch FROM whole_at) AS since, extract(epoch FROM trailed_until) AS until FROM seamline.trailing_history ORDER BY 2",
+    "SELECT * FROM seamline.phases",
   );
   // Each comes after those that it reads.
   const relations = new Map();
@@ -71,7 +72,7 @@ export async function overview() {
   // Every worker has to answer this one, and the rest is worth showing without it.
   const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
   const costs = [...views, ...indexes.filter((index) => !relations.get(index.name)?.state)];
-  return { now: +now, commits, nodes, views, costs, relations, sources, connectors, backfills, scans, trailed };
+  return { now: +now, commits, nodes, views, costs, relations, sources, connectors, backfills, scans, trailed, phases };
 }
 
 /** A relation's definition, owner, comment and plan. Where one can't be had, the reason stands in its place. */

@@ -71,6 +71,7 @@ function draw() {
   drawNodes(nodes);
   drawConnectors(connectors);
   drawBackfills(state);
+  drawPhases(state.phases);
   drawRelations();
 }
 
@@ -86,6 +87,18 @@ function drawNodes(nodes) {
   };
   const head = ["Name", "Role", "State"].map((title) => html("th", {}, title));
   show($("nodes"), table([...head, html("th", { class: "number" }, "Partitions")], nodes.map(row)));
+}
+
+function drawPhases(phases) {
+  const longest = Math.max(1e-6, ...phases.map((it) => +it.max_seconds));
+  const row = ({ phase, median_seconds, p90_seconds, max_seconds, slowest_worker }) =>
+    html("tr", {},
+      html("td", {}, phase),
+      html("td", {}, bar(max_seconds / longest, "busy")),
+      [median_seconds, p90_seconds, max_seconds].map((it) => html("td", { class: "number" }, `${Math.round(1000 * it)} ms`)),
+      html("td", { class: "muted" }, slowest_worker));
+  const numbers = ["Median", "90%", "Longest"].map((title) => html("th", { class: "number" }, title));
+  show($("phases"), table([html("th", { colspan: 2 }, "Phase"), ...numbers, html("th", {}, "Slowest worker")], phases.map(row)));
 }
 
 function drawConnectors(connectors) {
