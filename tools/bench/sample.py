@@ -1,7 +1,7 @@
 """Prints a machine's counters as CSV, several times a second, until it is stopped. `timeline.py` reads that.
 
 All values are running totals: seconds of the machine's cores by what they did, the seconds of one program among those,
-the bytes through one network interface, and the seconds for which the busiest disk had a request.
+the bytes through one network interface, the seconds for which the busiest disk had a request, and TCP's timeouts.
 """
 
 import argparse
@@ -9,7 +9,7 @@ import os
 import time
 from pathlib import Path
 
-COLUMNS = "time,user,kernel,idle,iowait,steal,program,received,sent,disk"
+COLUMNS = "time,user,kernel,idle,iowait,steal,program,received,sent,disk,tcp_timeouts"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
@@ -33,6 +33,12 @@ def disk_seconds() -> float:
     return max(int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()) / 1000
 
 
+def tcp_timeouts() -> int:
+    """How often a connection has stalled, for 200 ms or more, to send a lost packet again."""
+    names, values = (line.split() for line in Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return int(values[names.index("TCPTimeouts")])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pid", type=int, help="the program whose processor time is counted apart")
@@ -42,7 +48,8 @@ def main() -> None:
     print(COLUMNS)
     while True:
         cores = [*core_seconds(), program_seconds(options.pid)]
-        print(f"{time.time():.3f}", *cores, *network_bytes(options.interface), disk_seconds(), sep=",", flush=True)
+        devices = [*network_bytes(options.interface), disk_seconds(), tcp_timeouts()]
+        print(f"{time.time():.3f}", *(f"{total:.2f}" for total in cores), *devices, sep=",", flush=True)
         time.sleep(options.every)
 
 
