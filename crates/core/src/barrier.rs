@@ -37,7 +37,7 @@ pub struct Barrier {
     pub definitions: Vec<Definition>,
     /// The trailing views that have caught up, and are to be tried in this epoch.
     pub rejoining: Vec<RelationId>,
-    /// The ready views that are to trail from this epoch on, as the cluster has no room for them.
+    /// The views that are to trail from this epoch on: new ones that have failed their trial.
     pub shed: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
@@ -53,6 +53,8 @@ pub struct Allowance {
     pub starts_steps: bool,
     /// Whether new views take no steps at all, be it to scan or to catch up. Ready views that trail still do, and paused ones catch up.
     pub stops_new_views: bool,
+    /// Whether some writers have been held back for longer than the promised staleness.
+    pub is_overloaded: bool,
     /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
     pub holds_large_merges: bool,
     /// Whether second homes that are cold stay so, as the cluster has no time to fill them. Those that are warm keep up.
@@ -90,6 +92,7 @@ impl Default for Allowance {
         Self {
             starts_steps: true,
             stops_new_views: false,
+            is_overloaded: false,
             holds_large_merges: false,
             holds_second_homes: false,
             trial: Trial::default(),
@@ -116,18 +119,16 @@ pub struct EpochReport {
     pub store_free_bytes: Option<u64>,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
-    /// For how long it had been holding back the writers of some table, as of the last data epoch.
-    pub held_back: Duration,
+    /// The tables whose writers it was holding back as of the last data epoch, and for how long it had been.
+    pub held_back: BTreeMap<RelationId, Duration>,
+    /// For how long the epoch has had each of its cores, on average. Waits for the store and for peers don't count.
+    pub processor_time: Duration,
     /// The seconds that the rows which it admitted are reckoned to take.
     pub cost: f64,
     /// The part of that for rows within their tables' steady rates.
     pub steady_cost: f64,
-    /// The same for all rows that those rates bring in the time of [`EPOCH_DEADLINE`], admitted or not.
-    pub offered_cost: f64,
     /// By those rates, the age of the oldest rows that it has left waiting in their producers.
     pub backlog: Duration,
-    /// The tables whose rates are only claimed: the cluster has never kept up with them.
-    pub claiming: Vec<RelationId>,
     /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was short and no trial.
     pub view_times: Vec<(RelationId, Duration)>,
     /// How long the last steps of the views that joined took, which no later epoch repeats.
@@ -190,7 +191,7 @@ pub enum Overrun {
     Upstream,
     /// A relation that it reads has been truncated, loaded or replaced, or has had more changes than an epoch can take.
     BulkChange,
-    /// The cluster has had no room for all views, and it is among the youngest.
+    /// It is new, and the cluster has had no room for it. Up to format 31, that could also befall a view that had been readable.
     Overload,
 }
 

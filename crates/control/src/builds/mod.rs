@@ -16,9 +16,10 @@ use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, Relatio
 use self::eta::Eta;
 use self::space::FreeSpace;
 use crate::catalog::{indexes, seeds};
+use crate::load::admission::{Admission, Entrant};
 use crate::load::headway::Headway;
 use crate::load::waits::{self, Obstacle, Wait};
-use crate::load::{DataEpoch, Entrant, Load};
+use crate::load::{DataEpoch, Load};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
@@ -143,6 +144,7 @@ pub(crate) struct Builds {
     retries: BTreeMap<RelationId, Retry>,
     free_space: FreeSpace,
     pub(crate) load: Load,
+    pub(crate) admission: Admission,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
 }
@@ -166,7 +168,7 @@ struct Build {
     eta: Eta,
     headway: Headway,
     wait: Wait,
-    /// When its backfill started, if views had been shed by then.
+    /// When its backfill started, if the cluster was overloaded then.
     started_in_overload: Option<Duration>,
 }
 
@@ -246,9 +248,6 @@ impl Builds {
             if build.headway.note_backlog(conditions.elapsed, waiting_rows) && is_new && is_behind && !was_shed {
                 build.wait.note_gain();
             }
-            if build.headway.is_gaining() {
-                self.load.note_gain(id);
-            }
             // Whether it can keep up shows only once the other backfills leave it time.
             let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
             // No backpressure spares it further bulk changes through a shared slot. That is an overload, and not its fault.
@@ -265,7 +264,7 @@ impl Builds {
                     is_behind && (self.last_scan.is_some_and(competes) || build.headway.holds_its_ground())
                         || is_paused && self.load.is_full()
                         || conditions.is_recovering
-                        || self.load.are_views_returning()
+                        || self.load.is_catching_up()
                 }
             };
             match conditions.counts {
@@ -276,9 +275,12 @@ impl Builds {
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
             let needs_time = is_behind && !self.load.is_negligible(waiting_rows);
             // The room that such a shadow would wait for is what it is to make.
-            let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || self.load.has_displaced());
-            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && self.load.is_overloaded();
-            let finds_no_room = finds_no_room && !is_relief;
+            let overloaded_for = self.load.overloaded_for();
+            let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || overloaded_for.is_some());
+            let is_passing =
+                conditions.is_recovering || self.load.is_clearing_an_outage() || self.load.is_catching_up();
+            let is_lasting = overloaded_for >= Some(waits::LASTING_OVERLOAD) && self.load.is_full() && !is_passing;
+            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && is_lasting && !is_relief;
             let overload =
                 build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);
             if let Some(error) =
@@ -301,10 +303,9 @@ impl Builds {
                 let ready = Definition::SetState(id, ViewState::Ready { rows_scanned: build.rows_scanned });
                 let definitions =
                     (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
-                let needs_room = was_shed || is_new && !view.has_had_capacity();
+                let needs_room = is_new && !view.has_had_capacity();
                 if needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet() {
-                    let may_pass = is_new || self.load.may_take_back();
-                    entering.extend(may_pass.then_some((id, Entrant { is_new, is_retry: is_ready }, definitions)));
+                    entering.push((id, Entrant { is_retry: is_ready }, definitions));
                 } else {
                     build.wait.attempt(conditions.now, !is_ready);
                     steps.enter(id, definitions);
@@ -313,8 +314,8 @@ impl Builds {
         }
         if begin_trial(&Vec::from_iter(entering.iter().map(|(_, entrant, _)| *entrant))) {
             for (id, entrant, definitions) in entering {
-                self.builds.entry(id).or_default().wait.attempt(conditions.now, entrant.is_new);
-                self.load.enter(id, entrant);
+                self.builds.entry(id).or_default().wait.attempt(conditions.now, true);
+                self.admission.enter(id, entrant);
                 steps.enter(id, definitions);
             }
         }
@@ -329,7 +330,7 @@ impl Builds {
         steps
     }
 
-    /// Tells the load of an epoch. Returns the views to shed.
+    /// Tells the load of an epoch. Returns the new views that have failed their trial.
     fn measure_load(
         &mut self,
         conditions: Conditions,
@@ -338,22 +339,15 @@ impl Builds {
         reports: &[EpochReport],
     ) -> Vec<RelationId> {
         if conditions.is_first {
-            self.load.cancel_trial();
+            self.admission.cancel_trial();
         }
-        self.load.is_recovering = conditions.is_recovering;
         self.load.pass(conditions.elapsed);
-        let shed = reports[0].builds.iter().filter(|part| part.overrun == Some(Overrun::Overload));
-        let displaced = BTreeSet::from_iter(shed.map(|part| part.view).filter(|&view| !self.is_new(view)));
-        let parts = reports.iter().flat_map(|report| &report.builds).filter(|part| displaced.contains(&part.view));
-        let waiting_rows = parts.map(|part| part.waiting_rows).sum();
-        self.load.set_displaced(displaced);
-        self.load.note_displaced_backlog(conditions.elapsed, waiting_rows);
         let Some(data_epoch) = conditions.data_epoch.filter(|_| conditions.keeps_reserve) else { return Vec::new() };
         // A view that has got through its trial is in no report, and may yet be shed.
-        for view in self.load.trial().views.difference(trailing) {
+        for view in self.admission.trial().views.difference(trailing) {
             self.builds.entry(*view).and_modify(|it| it.wait.add(conditions.elapsed, it.is_new, !it.is_new));
         }
-        self.load.observe(data_epoch, reports, catalog, trailing)
+        self.admission.judge(&mut self.load, data_epoch, reports, (catalog, trailing))
     }
 
     /// Queues the views that damage has failed, once their pause is over. An object that was missing may be back.
@@ -382,7 +376,7 @@ impl Builds {
     /// Notes that a view's backfill starts from nothing.
     pub(crate) fn start_over(&mut self, now: Duration, view: RelationId) {
         let build = self.builds.entry(view).or_default();
-        (build.headway, build.started_in_overload) = (Headway::default(), self.load.has_displaced().then_some(now));
+        (build.headway, build.started_in_overload) = (Headway::default(), self.load.overloaded_for().map(|_| now));
     }
 
     /// Forgets the views that `catalog` doesn't have.
@@ -426,7 +420,9 @@ impl Builds {
             };
             let (throttled_by, eta_seconds) = match (&view.state, view.rate_limit) {
                 (ViewState::Queued, _) => (Some("upstream"), None),
-                (ViewState::Ready { .. }, _) if self.load.runaway() == Some(id) => (Some(Overrun::Time.name()), None),
+                (ViewState::Ready { .. }, _) if self.load.holds_back_writers_of(id, present) => {
+                    (Some("overload"), None)
+                }
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {

@@ -5,7 +5,7 @@
 //! view, so there is one data epoch for each commit unless an inbox fills. The barriers between are next to free. They pace
 //! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
 //!
-//! A [trial](crate::load) takes the place of a regular data epoch, and leaves the commit to the barrier after it.
+//! A [trial](crate::load::admission) takes the place of a regular data epoch, and leaves the commit to the barrier after it.
 //!
 //! One barrier is in flight at a time, so each is decided as late as it can be.
 //!
@@ -16,7 +16,8 @@ use std::time::Duration;
 use seamline_core::{EPOCH_DEADLINE, Epoch};
 
 use crate::Settings;
-use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
+use crate::load::admission::Entrant;
+use crate::load::{DataEpoch, MAX_PERIOD};
 use crate::message::Need;
 
 /// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
@@ -364,7 +365,7 @@ mod tests {
         cadence.ask(Need::DataEpoch, cadence.next_epoch());
         cadence.next(at(1500));
         cadence.finished(at(2000));
-        assert!(cadence.plan_trial(at(2000), &[Entrant { is_new: true, is_retry: false }], false));
+        assert!(cadence.plan_trial(at(2000), &[Entrant { is_retry: false }], false));
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
         let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));

@@ -25,7 +25,8 @@ use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::stall::Awaited;
-use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
+use crate::load::admission::Entrant;
+use crate::load::{DataEpoch, MAX_PERIOD};
 use crate::message::{FromLeader, Need, Start, Ticket};
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
 
@@ -146,8 +147,9 @@ pub(crate) struct LiveGeneration {
     /// When all had run the last epoch, and whether any was congested then.
     last_ran_at: Duration,
     congested: bool,
-    /// Whether the cluster was full then.
+    /// Whether the cluster was full then, and whether it was overloaded.
     is_full: bool,
+    is_overloaded: bool,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
     /// Whether a handover is under way. The next generation will name other second homes.
@@ -191,6 +193,7 @@ impl LiveGeneration {
             committing: None,
             congested: false,
             is_full: false,
+            is_overloaded: false,
             pauses_merges: false,
             is_handing_over: false,
             sources_down: BTreeMap::new(),
@@ -561,7 +564,7 @@ impl LiveGeneration {
             *contents.worker_times.entry(worker).or_default() += report.busy_time;
             contents.retrying.extend(report.is_retrying.then_some(worker));
         }
-        contents.held_back = reports.iter().map(|report| report.held_back).max().unwrap_or_default();
+        contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
         self.advance_views(now, data_epoch, &reports, builds);
     }
@@ -613,7 +616,8 @@ impl LiveGeneration {
         };
         let Steps { definitions, rejoining, shed } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
-        (self.trial, self.is_full) = (builds.load.trial(), builds.load.is_full());
+        (self.trial, self.is_full) = (builds.admission.trial(), builds.load.is_full());
+        self.is_overloaded = builds.load.overloaded_for().is_some();
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
@@ -772,6 +776,7 @@ impl LiveGeneration {
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
+            is_overloaded: self.is_overloaded,
             holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
             holds_second_homes: self.recovery.is_busy() && (self.is_handing_over || !has_time),
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },

@@ -5,18 +5,13 @@
 
 use std::time::Duration;
 
-/// A backlog is compared with those of the last one or two spans of this length, each of several data epochs. Older ones are
-/// forgotten, so that a view is seen to gain again after a burst of changes.
+/// A backlog whose peak has stood for this long has stopped growing. It is several data epochs.
 const SPAN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Headway {
     /// The furthest stage, and the most rows that it has scanned in that.
     furthest: Option<(u32, u64)>,
-    /// The lowest backlog in the last span and in the present one, in rows.
-    lows: [u64; 2],
-    span_age: Duration,
-    is_gaining: bool,
     /// The highest backlog since it last made progress, and for how long that has stood.
     peak: u64,
     peak_age: Duration,
@@ -34,22 +29,12 @@ impl Headway {
 
     /// Notes its backlog, the `elapsed` time after the last. Returns whether that has shrunk by a quarter.
     pub fn note_backlog(&mut self, elapsed: Duration, rows: u64) -> bool {
-        self.is_gaining = self.lows.iter().all(|&low| (1..low).contains(&rows));
-        (self.span_age, self.peak_age) = (self.span_age + elapsed, self.peak_age + elapsed);
-        if self.span_age >= SPAN {
-            (self.lows, self.span_age) = ([self.lows[1], rows], Duration::ZERO);
-        }
-        self.lows[1] = self.lows[1].min(rows);
+        self.peak_age += elapsed;
         let has_shrunk = (1..self.peak / 4 * 3).contains(&rows);
         if has_shrunk || rows > self.peak {
             (self.peak, self.peak_age) = (rows, Duration::ZERO);
         }
         has_shrunk
-    }
-
-    /// Whether its backlog is lower than it has lately been. That shows at once what a quarter of a large one takes minutes to.
-    pub fn is_gaining(&self) -> bool {
-        self.is_gaining
     }
 
     /// Whether its backlog has long stopped growing. However slow it is then, as behind a slow store, it doesn't lack room.

@@ -15,6 +15,8 @@ use seamline_core::{BuildProgress, Error, SqlState};
 
 /// How long a new view may go without progress, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
+/// An overload that has lasted for this long is taken to go on. Until it ends, nothing tells a finite load from an endless one.
+pub(crate) const LASTING_OVERLOAD: Duration = Duration::from_secs(MAX_WAIT.as_secs() / 2);
 /// How long a view that starts on an overloaded cluster has to show that it needs next to no room.
 pub(crate) const OVERLOAD_GRACE: Duration = Duration::from_secs(5);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.
@@ -35,7 +37,7 @@ pub(crate) enum Obstacle {
     Behind,
     /// It reads a view that trails.
     Upstream,
-    /// It has failed a trial or has been shed, or the cluster is full.
+    /// It has failed a trial, or the cluster is full.
     NoRoom,
     /// Its output takes long to be stored.
     Uploads,
@@ -156,8 +158,7 @@ impl Wait {
 /// The refusal of a view that has started on an overloaded cluster.
 pub(crate) fn overloaded() -> Error {
     SqlState::REFUSED.error(
-        "the cluster is overloaded, and older views already trail for lack of room. Add workers, drop views, or try again at \
-         a lower load",
+        "the cluster is overloaded, and already holds back its writers. Add workers, drop views, or try again at a lower load",
     )
 }
 

@@ -9,9 +9,9 @@ mod gate;
 mod health;
 mod indexes;
 mod membership;
+mod overload;
 mod placement;
 mod shadows;
-mod shedding;
 mod throttling;
 mod trailing;
 mod views;
@@ -439,6 +439,7 @@ impl Story {
                 builds: builds.collect(),
                 view_times: self.view_times().collect(),
                 threads: 2,
+                processor_time: Duration::MAX,
                 ..EpochReport::default()
             };
             (self.symptoms)(barrier, &mut report);

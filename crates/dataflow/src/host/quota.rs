@@ -9,6 +9,9 @@
 //! holds back only its own producers. Workers tell each other their [`Demand`]s and run an epoch in step, so all come
 //! to about the same figures.
 //!
+//! A queue may take more for its steady producers, as larger epochs pay the fixed part more seldom. [`STEADY_EPOCH_TIME`] is shared out
+//! for those in the same way. So when a steady load no longer fits, it too holds back only the costliest queues.
+//!
 //! A single write that takes longer than [`MAX_WRITE_TIME`] is a *bulk change*, and its readers are likely to trail.
 //! Their table is then *backpressured* until a commit has them whole again: it takes a fraction of its quota, which
 //! leaves them time to catch up.
@@ -29,6 +32,8 @@ use serde::{Deserialize, Serialize};
 /// what its rows cost, so this leaves the promise slack for them to take twice as long as expected, as they do when a
 /// processor comes to be shared.
 const DATA_EPOCH_TIME: Duration = Duration::from_secs(1);
+/// The time that a data epoch may take for steady producers, with its fixed costs. Two of them leave the promise a second for a commit.
+const STEADY_EPOCH_TIME: Duration = Duration::from_secs(2);
 /// A single write that is expected to take longer is a bulk change. Its readers [are given](super::budget) no more.
 const MAX_WRITE_TIME: Duration = Duration::from_millis(1500);
 /// The seconds that a row is taken to need on one thread, for its table and for each view, until an epoch has measured those.
@@ -47,10 +52,10 @@ const BACKPRESSURED_DIVISOR: u64 = 4;
 pub struct Quota {
     /// The rows of all its writes together.
     pub rows: u64,
+    /// The most rows that its steady producers may bring instead.
+    pub steady_rows: u64,
     /// The part of a whole data epoch that each of those is expected to take.
     pub share_per_row: f64,
-    /// How many ready views read the table.
-    pub readers: usize,
     /// Whether the table's readers trail from a bulk change. A write of more `rows` must then wait for them.
     pub is_backpressured: bool,
 }
@@ -113,8 +118,9 @@ pub(crate) struct Quotas {
     threads: usize,
     /// For each table, how many ready views read it, however indirectly.
     readers: BTreeMap<RelationId, usize>,
-    /// The seconds of rows that each queue may take.
+    /// The seconds of rows that each queue may take, and may take for steady producers.
     limit: f64,
+    steady_limit: f64,
     /// The tables that are backpressured, each with the rows of the epoch that made it so.
     pub backpressured: BTreeMap<RelationId, u64>,
 }
@@ -122,7 +128,8 @@ pub(crate) struct Quotas {
 impl Quotas {
     pub fn new(costs: TableCosts, workers: usize, threads_each: usize) -> Self {
         let (threads, limit) = (workers * threads_each, fair_limit(Vec::new(), workers));
-        Self { costs, workers, threads, readers: BTreeMap::new(), limit, backpressured: BTreeMap::new() }
+        let steady_limit = STEADY_EPOCH_TIME.as_secs_f64();
+        Self { costs, workers, threads, readers: BTreeMap::new(), limit, steady_limit, backpressured: BTreeMap::new() }
     }
 
     pub fn pace(&self) -> Pace {
@@ -171,19 +178,27 @@ impl Quotas {
         self.costs.0.lock().values_mut().for_each(|cost| cost.anchor = None);
     }
 
-    /// Shares out the next data epoch by the demands of the last.
-    pub fn share_out(&mut self, demands: &[Demand]) {
-        self.limit = fair_limit(demands.iter().map(|it| self.seconds(it.table, it.rows)).collect(), self.workers);
+    /// Shares out the next data epoch by the demands of the last, which `took` so long.
+    pub fn share_out(&mut self, demands: &[Demand], took: Duration) {
+        let taken = Vec::from_iter(demands.iter().map(|it| self.seconds(it.table, it.rows)));
+        let (all, largest) = (taken.iter().sum::<f64>(), taken.iter().copied().fold(0.0, f64::max));
+        let fixed = (took.as_secs_f64() - all).max(0.0);
+        let time = (STEADY_EPOCH_TIME.as_secs_f64() - fixed).max(DATA_EPOCH_TIME.as_secs_f64());
+        // If all fitted, all may grow alike.
+        let grown = if all > 0.0 { time * largest / all } else { time };
+        self.steady_limit = equal_share(taken.clone(), time).unwrap_or(grown);
+        self.limit = fair_limit(taken, self.workers);
     }
 
     pub fn by_table(&self) -> BTreeMap<RelationId, Quota> {
-        let quota = |(&table, &readers)| {
+        let quota = |&table| {
             let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.backpressured.get(&table));
             let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / BACKPRESSURED_DIVISOR);
             let share_per_row = self.seconds(table, 1) / DATA_EPOCH_TIME.as_secs_f64();
-            (table, Quota { rows: rows.max(1), share_per_row, readers, is_backpressured: too_many.is_some() })
+            let steady_rows = (self.steady_limit / self.seconds(table, 1)) as u64;
+            (table, Quota { rows: rows.max(1), steady_rows, share_per_row, is_backpressured: too_many.is_some() })
         };
-        self.readers.iter().map(quota).collect()
+        self.readers.keys().map(quota).collect()
     }
 
     /// What this many rows are expected to add to an epoch.
@@ -197,17 +212,26 @@ impl Quotas {
     }
 }
 
-/// The seconds that each queue may take in a data epoch, given those that each took in the last.
-fn fair_limit(mut taken: Vec<f64>, workers: usize) -> f64 {
+/// The seconds to which the largest queues must be held for all to fit in so much `time`, unless what they have `taken` fits.
+fn equal_share(mut taken: Vec<f64>, mut time: f64) -> Option<f64> {
     taken.sort_by(f64::total_cmp);
-    let (mut left, largest) = (DATA_EPOCH_TIME.as_secs_f64(), taken.last().copied().unwrap_or(0.0));
     for (smaller, &seconds) in taken.iter().enumerate() {
-        let equal_share = left / (taken.len() - smaller) as f64;
+        let equal_share = time / (taken.len() - smaller) as f64;
         if seconds > equal_share {
-            return equal_share;
+            return Some(equal_share);
         }
-        left -= seconds;
+        time -= seconds;
     }
+    None
+}
+
+/// The seconds that each queue may take in a data epoch, given those that each took in the last.
+fn fair_limit(taken: Vec<f64>, workers: usize) -> f64 {
+    if let Some(limit) = equal_share(taken.clone(), DATA_EPOCH_TIME.as_secs_f64()) {
+        return limit;
+    }
+    let left = DATA_EPOCH_TIME.as_secs_f64() - taken.iter().sum::<f64>();
+    let largest = taken.iter().copied().fold(0.0, f64::max);
     // The time that is left is for the large queues to grow into. A flood may also begin on all workers at once.
     let large = taken.iter().filter(|&&seconds| 2.0 * seconds >= largest).count().max(1);
     (largest + left / large as f64).min((2.0 * largest).max(DATA_EPOCH_TIME.as_secs_f64() / workers as f64))
@@ -229,7 +253,7 @@ mod tests {
     fn take_in(quotas: &mut Quotas, rows: u64, fixed: f64) -> u64 {
         let time = Duration::from_secs_f64(fixed + 1e-5 * rows as f64);
         quotas.observe(TABLE, Sample { rows, time, epoch_time: time }, 0, false);
-        quotas.share_out(&[Demand { table: TABLE, rows, largest: 1 }]);
+        quotas.share_out(&[Demand { table: TABLE, rows, largest: 1 }], time);
         quotas.by_table()[&TABLE].rows
     }
 
@@ -274,7 +298,7 @@ mod tests {
         for _ in 0..40 {
             let time = Duration::from_secs_f64(1.0 + 1e-5 * rows as f64);
             tables.iter().for_each(|&it| quotas.observe(it, Sample { rows, time, epoch_time: 3 * time }, 0, false));
-            quotas.share_out(&tables.map(|table| Demand { table, rows, largest: 1 }));
+            quotas.share_out(&tables.map(|table| Demand { table, rows, largest: 1 }), 3 * time);
             rows = quotas.by_table()[&tables[0]].rows;
         }
         assert!((32_700..34_000).contains(&rows), "{rows}");

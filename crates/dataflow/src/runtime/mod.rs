@@ -230,7 +230,7 @@ impl Dataflow {
         self.hurried = false;
         self.take_finished()?;
         self.note_backlogs();
-        self.note_awaited_shadows();
+        self.note_awaited_shadows(barrier.allowance.is_overloaded);
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.ship(None);

@@ -108,7 +108,7 @@ impl Pacing {
             self.quotas.forget_samples();
         }
         if barrier.data_epoch || !epoch.demands.is_empty() {
-            self.quotas.share_out(epoch.demands);
+            self.quotas.share_out(epoch.demands, epoch.puts_took + epoch.flows_took);
         }
         // Readers that trail already, as after a recovery, are not stopped again.
         for table in self.quotas.bulk_changes(epoch.demands).union(&cut_short).filter(|table| awaited.contains(table)) {

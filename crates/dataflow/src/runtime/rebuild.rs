@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::expr::Expr;
-use seamline_core::{BuildProgress, Outgrown, Overrun, RelationId};
+use seamline_core::{BuildProgress, Outgrown, RelationId};
 use seamline_store::{State, Trace};
 
 use super::Dataflow;
@@ -48,10 +48,9 @@ impl Dataflow {
     }
 
     /// Tells the shadows of outgrown views whether anyone waits for them. They take load away, so they then wait for no room.
-    pub(super) fn note_awaited_shadows(&mut self) {
-        let has_shed = self.views.values().any(|view| view.overrun() == Some(Overrun::Overload));
+    pub(super) fn note_awaited_shadows(&mut self, is_overloaded: bool) {
         for (id, relation, _) in self.catalog.shadows() {
-            let is_awaited = |of: &_| has_shed || self.views.get(of).is_some_and(|view| view.overrun().is_some());
+            let is_awaited = |of: &_| is_overloaded || self.views.get(of).is_some_and(|view| view.overrun().is_some());
             let relieves = relation.view().and_then(|view| view.relieves()).filter(is_awaited);
             if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
                 build.relieves = relieves;

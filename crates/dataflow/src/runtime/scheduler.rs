@@ -217,8 +217,7 @@ impl Scheduler {
     ///
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     ///
-    /// The views that were shed follow, oldest first too, which is the order in which they are to return. So do the new ones, while
-    /// any of either kind is losing ground. By equal turns among more of them than fit, none would ever catch up.
+    /// New views follow, oldest first too, while any is losing ground. By equal turns among more of them than fit, none would ever catch up.
     fn urgent(
         &self,
         views: &Views,
@@ -226,22 +225,17 @@ impl Scheduler {
         state: &State,
     ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| self.urgent_place(views, *id).is_some();
-        let is_shed = move |id: &RelationId| views[id].overrun() == Some(Overrun::Overload);
-        let needs_room = move |id: &RelationId| is_shed(id) || views[id].overrun().is_none();
+        let needs_room = move |id: &RelationId| views[id].overrun().is_none_or(|cause| cause == Overrun::Overload);
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
         // Steps of a lower rank keep none out, as the executor has them wait. A new view that would wait so takes a turn instead.
-        let has_slot = move |&(rank, id): &(usize, _)| {
-            let ranked =
-                || self.running.iter().filter(|it| it.rank.is_some() && !(is_urgent(&id) && is_shed(&it.view)));
-            let (max_ahead, max_in_all) = match is_shed(&id) {
-                true => (self.max_returning_steps() * 3 / 4, self.max_returning_steps()),
-                false => (self.max_urgent_steps(), 2 * self.max_own_steps()),
-            };
-            ranked().filter(|other| other.rank <= Some(rank)).count() < max_ahead && ranked().count() < max_in_all
+        let has_slot = move |&(rank, _): &(usize, _)| {
+            let ranked = || self.running.iter().filter(|it| it.rank.is_some());
+            ranked().filter(|other| other.rank <= Some(rank)).count() < self.max_urgent_steps()
+                && ranked().count() < 2 * self.max_own_steps()
         };
         let (mut urgent, others): (Vec<_>, Vec<_>) = unfinished.iter().copied().partition(is_urgent);
         urgent.sort_by_cached_key(|&id| self.urgent_place(views, id));
-        let returning = others.into_iter().filter(move |id| is_shed(id) || is_scarce && needs_room(id));
+        let returning = others.into_iter().filter(move |id| is_scarce && needs_room(id));
         urgent.into_iter().chain(returning).enumerate().filter(has_slot)
     }
 
@@ -254,12 +248,6 @@ impl Scheduler {
 
     fn max_urgent_steps(&self) -> usize {
         self.max_own_steps() * 3 / 4
-    }
-
-    /// The steps of views that were shed are short, and none is started during an epoch. On a busy worker, an epoch's waits for
-    /// its peers are most of the idle time. So as many are queued as memory allows beside the turns, or those views would never gain.
-    fn max_returning_steps(&self) -> usize {
-        self.steps_that_fit().min(MAX_CONCURRENT_STEPS).saturating_sub(self.max_own_steps()).max(self.max_own_steps())
     }
 
     /// If a view is urgent: the trailing view whose readers wait for it, and the time that its steps have had. The least go first.

@@ -73,7 +73,7 @@ pub(crate) struct Build {
     pub is_held: bool,
     /// See [`seamline_core::catalog::View::has_had_capacity`].
     pub has_had_capacity: bool,
-    /// If it is the shadow of an outgrown view, and that trails or others have been shed: that view.
+    /// If it is the shadow of an outgrown view, and that trails or the cluster is overloaded: that view.
     pub relieves: Option<RelationId>,
     /// If it trails, what its steps have paid since the last epoch, by the flows' indices.
     pub rents: BTreeMap<usize, Rent>,

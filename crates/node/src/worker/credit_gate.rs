@@ -8,9 +8,9 @@
 //! together have filled a data epoch, only those with little in it take more.
 //!
 //! A quota falls when an epoch takes long. But much of an epoch's cost is fixed, so smaller epochs make each row dearer, and a
-//! cluster that is behind would stay so. A table's *credits* therefore always cover its [steady rate](super::inflow), and the
-//! quota limits only what comes on top of that. Room for the steady rows is kept, and they wait in no line. So a flood
-//! doesn't hold back its table's steady producers.
+//! cluster that is behind would stay so. A table's *credits* therefore cover its [steady rate](super::inflow), up to the larger
+//! [`Quota::steady_rows`], and the quota limits only what comes on top of that. Room for the steady rows is kept, and they wait in
+//! no line. So a flood doesn't hold back its table's steady producers.
 //!
 //! An epoch is filled while the one before it runs, by quotas that this one may prove too high. So as it begins, the gate
 //! says which of its writes [still fit](CreditGate::still_fit).
@@ -30,8 +30,6 @@ use super::inflow::Rate;
 
 /// The part of a data epoch that is shared out equally among the tables in it, for use even when it is full.
 const RESERVED_SHARE: f64 = 0.25;
-/// A table that claims over this many times the rate that its views take is flooded. Few of them could be kept fresh.
-const MAX_OVERLOAD: usize = 3;
 
 #[derive(Default)]
 pub(super) struct CreditGate {
@@ -84,9 +82,10 @@ impl State {
         self.quotas.get(&table).is_some_and(|quota| quota.is_backpressured)
     }
 
-    /// The rows that a table steadily brings in the time of [`EPOCH_DEADLINE`].
+    /// The rows that a table steadily brings in the time of [`EPOCH_DEADLINE`], as far as an epoch has time for them.
     fn steady(&self, table: RelationId) -> u64 {
-        self.rates.get(&table).map_or(0, |rate| (rate.steady * EPOCH_DEADLINE.as_secs_f64()).round() as u64)
+        let rows = self.rates.get(&table).map_or(0, |rate| (rate.steady * EPOCH_DEADLINE.as_secs_f64()).round() as u64);
+        self.quotas.get(&table).map_or(rows, |quota| rows.min(quota.steady_rows))
     }
 
     /// The credits are the steady rows and the quota together, as far as they come to one and a half quotas.
@@ -100,7 +99,8 @@ impl State {
     /// Whether a data epoch with these `admitted` rows has capacity for this many more `rows` of a table. Its first write always fits.
     fn fits(&self, Admitted(admitted): &Admitted, table: RelationId, rows: u64) -> bool {
         let Some(taken) = admitted.get(&table) else { return true };
-        let kept = self.rates.get(&table).map_or(0, |rate| rate.expected_rows.saturating_sub(taken.steady));
+        let expected = self.rates.get(&table).map_or(0, |rate| rate.expected_rows.min(self.steady(table)));
+        let kept = expected.saturating_sub(taken.steady);
         let share = |table, rows: u64| {
             self.quotas.get(&table).map_or(0.0, |it| it.share_per_row * rows.saturating_sub(self.steady(table)) as f64)
         };
@@ -109,9 +109,9 @@ impl State {
             && (has_little || admitted.iter().map(|(&table, rows)| share(table, rows.all)).sum::<f64>() < 1.0)
     }
 
-    /// Whether so many more steady `rows` are within the room that is kept for those.
-    fn has_kept_room(&self, table: RelationId, rows: u64) -> bool {
-        self.admitted.0.get(&table).map_or(0, |taken| taken.steady) + rows <= self.steady(table)
+    /// Whether so many more steady `rows` are within the room that is kept for those, beside the `admitted` ones.
+    fn has_kept_room(&self, admitted: &Admitted, table: RelationId, rows: u64) -> bool {
+        admitted.0.get(&table).map_or(0, |taken| taken.steady) + rows <= self.steady(table)
     }
 }
 
@@ -120,30 +120,21 @@ impl CreditGate {
         self.state.send_modify(|state| (state.quotas, state.rates) = (quotas, rates));
     }
 
-    /// Adds the costs and the backlog to the `report` of an epoch, which has taken these `rows` of a `period`, at these `rates`.
+    /// Adds the costs and the backlog to the `report` of an epoch, which has taken these `rows` at these `rates`.
     pub(super) fn reckon(
         &self,
         rows: &BTreeMap<RelationId, u64>,
-        period: Duration,
         rates: &BTreeMap<RelationId, Rate>,
         report: &mut EpochReport,
     ) {
         let state = self.state.borrow();
         for (table, &rows) in rows {
             let Some(quota) = state.quotas.get(table) else { continue };
-            let (Rate { steady, claimed, behind, .. }, rows) =
-                (rates.get(table).copied().unwrap_or_default(), rows as f64);
-            let taken_rate = rows / period.as_secs_f64().max(f64::EPSILON);
-            // Shedding is for the sake of the views that stay.
-            let max_claim = taken_rate * quota.readers.saturating_sub(1).min(MAX_OVERLOAD) as f64;
-            let rate = if claimed <= max_claim { claimed.max(steady) } else { steady };
-            report.claiming.extend((rate > steady).then_some(table));
-            let in_deadline = |rate: f64| rate * EPOCH_DEADLINE.as_secs_f64();
+            let (Rate { steady, behind, .. }, rows) = (rates.get(table).copied().unwrap_or_default(), rows as f64);
             report.cost += quota.share_per_row * rows;
-            report.steady_cost += quota.share_per_row * rows.min(in_deadline(rate));
-            report.offered_cost += quota.share_per_row * in_deadline(rate.min(taken_rate * MAX_OVERLOAD as f64));
-            if let Some((time, admitted)) = behind.filter(|_| rate > 0.0) {
-                let backlog = (time.as_secs_f64() - admitted as f64 / rate).max(0.0);
+            report.steady_cost += quota.share_per_row * rows.min(steady * EPOCH_DEADLINE.as_secs_f64());
+            if let Some((time, admitted)) = behind.filter(|_| steady > 0.0) {
+                let backlog = (time.as_secs_f64() - admitted as f64 / steady).max(0.0);
                 report.backlog = report.backlog.max(Duration::from_secs_f64(backlog));
             }
         }
@@ -153,7 +144,9 @@ impl CreditGate {
     pub(super) fn still_fit<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Vec<bool> {
         let (state, mut admitted) = (self.state.borrow(), Admitted::default());
         let fits = |Ticket { rows, is_steady, .. }: &Ticket| {
-            let fits = *is_steady || rows.iter().all(|&(table, rows)| state.fits(&admitted, table, rows));
+            let fits = rows.iter().all(|&(table, rows)| {
+                *is_steady && state.has_kept_room(&admitted, table, rows) || state.fits(&admitted, table, rows)
+            });
             rows.iter().for_each(|&(table, rows)| admitted.add(table, rows as i64, *is_steady));
             fits
         };
@@ -162,7 +155,9 @@ impl CreditGate {
 
     /// Lets the `rows` of a steady producer pass at once, if there is kept room for them.
     pub(super) fn pass_steady(&self, rows: &BTreeMap<RelationId, u64>) -> Option<Ticket> {
-        rows.iter().all(|(&table, &rows)| self.state.borrow().has_kept_room(table, rows)).then(|| {
+        let has_room = |state: &State| rows.iter().all(|(&id, &rows)| state.has_kept_room(&state.admitted, id, rows));
+        let has_room = has_room(&self.state.borrow());
+        has_room.then(|| {
             let mut ticket = self.ticket(true);
             rows.iter().for_each(|(&table, &rows)| ticket.add(table, rows));
             ticket
@@ -249,7 +244,7 @@ mod tests {
     fn quotas(is_backpressured: bool) -> BTreeMap<RelationId, Quota> {
         [(FLOODED, is_backpressured), (OTHER, false)]
             .map(|(table, is_backpressured)| {
-                (table, Quota { rows: 100, share_per_row: 0.01, readers: 10, is_backpressured })
+                (table, Quota { rows: 100, steady_rows: 2000, share_per_row: 0.01, is_backpressured })
             })
             .into()
     }
@@ -277,8 +272,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_steady_load_passes_however_small_its_quota_and_a_backlog_makes_its_epochs_larger() {
-        for (steady, credits) in [(0, 100), (20, 120), (120, 150), (1000, 1000)] {
+    async fn a_steady_load_passes_as_far_as_an_epoch_has_time_and_a_backlog_makes_its_epochs_larger() {
+        for (steady, credits) in [(0, 100), (20, 120), (120, 150), (1000, 1000), (3000, 2000)] {
             let credit_gate = CreditGate::default();
             credit_gate.set(
                 quotas(false),

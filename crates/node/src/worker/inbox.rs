@@ -51,7 +51,7 @@ type Writer = (oneshot::Sender<Receipt>, usize);
 
 /// A share of the next epoch.
 pub(super) struct CapacityPermit {
-    bytes: OwnedSemaphorePermit,
+    _bytes: OwnedSemaphorePermit,
     rows: Ticket,
 }
 
@@ -94,7 +94,7 @@ struct State {
     taken_rows: BTreeMap<RelationId, u64>,
     taken_rates: BTreeMap<RelationId, Rate>,
     /// See [`EpochReport::held_back`].
-    held_back: Duration,
+    held_back: BTreeMap<RelationId, Duration>,
     /// That of an oversize write in the epoch being run. Only its end shows whether the table can take another.
     oversize: Option<Ticket>,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
@@ -161,7 +161,7 @@ impl Inbox {
     pub(super) fn new(terms: &Start, host: &Host, inflow: Inflow, leader: Reporter) -> Self {
         let max_bytes = (MAX_BYTES_PER_THREAD * host.threads.max(2) as u64).min(u32::MAX.into());
         let capacity = (host.memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, max_bytes) as usize;
-        inflow.resume(terms.producer_rates.clone(), capacity);
+        inflow.resume(terms.producer_rates.clone());
         Self {
             row_sizes: RowSizes::default(),
             leader,
@@ -197,8 +197,8 @@ impl Inbox {
     /// Adds what it knows to the `report` of the epoch that was taken last.
     pub(super) fn complete(&self, report: &mut EpochReport) {
         if let Some(state) = &*self.state.lock() {
-            report.held_back = state.held_back;
-            self.credit_gate.reckon(&state.taken_rows, self.inflow.period(), &state.taken_rates, report);
+            report.held_back = state.held_back.clone();
+            self.credit_gate.reckon(&state.taken_rows, &state.taken_rates, report);
         }
     }
 
@@ -222,17 +222,17 @@ impl Inbox {
         let bytes = bytes.min(self.capacity) as u32;
         let mut capacity = pin!(self.free_capacity.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
         if let Poll::Ready(capacity) = poll!(&mut capacity) {
-            return Ok(CapacityPermit { bytes: capacity?, rows });
+            return Ok(CapacityPermit { _bytes: capacity?, rows });
         }
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
-        Ok(CapacityPermit { bytes: capacity.await?, rows })
+        Ok(CapacityPermit { _bytes: capacity.await?, rows })
     }
 
     /// Waits for an epoch in which these `rows` are within the steady rate of their `producer`, if they have one.
     async fn pass_as_steady(&self, producer: Option<&str>, rows: &BTreeMap<RelationId, u64>) -> Option<Ticket> {
         loop {
             let emptied = self.emptied.notified();
-            if self.inflow.offer(producer?, rows)
+            if self.inflow.is_steady(producer?, rows)
                 && let Some(ticket) = self.credit_gate.pass_steady(rows)
             {
                 return Some(ticket);
@@ -300,7 +300,7 @@ impl Inbox {
         origin: Origin,
         binding: Binding,
     ) -> Pending {
-        self.inflow.admit(producer_of(&batch), &capacity.rows.rows, capacity.bytes.num_permits());
+        self.inflow.admit(producer_of(&batch), &capacity.rows.rows);
         self.admit(&mut self.state.lock(), capacity, batch, origin, binding)
     }
 

@@ -28,10 +28,8 @@ impl Shared {
         status.views = committed.chain(uncommitted.filter(|_| status.commits_are_held).cloned()).collect();
         for view in status.views.iter_mut().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
             let (cause, whole) = (latest.commit.trailing.cause(view.id), latest.commit.last_whole(view.id));
-            // The leader may know better by now than the epoch that stopped the view.
-            let present_cause = view.throttled_by.take();
             view.is_trailing = cause.is_some();
-            view.throttled_by = cause.map(|cause| present_cause.unwrap_or_else(|| cause.name().into()));
+            view.throttled_by = cause.map(|cause| cause.name().into()).or(view.throttled_by.take());
             view.staleness =
                 status.at.zip(whole).map(|(now, it)| now.duration_since(it.barrier_at).unwrap_or_default());
         }

@@ -3,7 +3,7 @@
 //! Two workers have a core each, and a stream brings 20 batches a second. So a view that takes a millisecond for a batch is a load of 1%.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,14 +33,23 @@ const SAME_HOME: &str = "r";
 thread_local! {
     /// How many times as long as usual all work takes.
     static STRETCH: Cell<u32> = const { Cell::new(1) };
-    /// How many times as many batches as usual the stream brings.
-    static SURGE: Cell<u32> = const { Cell::new(1) };
+    /// The batches that the stream brings until some time, as a percentage of the usual ones.
+    static SURGE: Cell<Option<(u32, Instant)>> = const { Cell::new(None) };
     static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 fn processor_time() -> Duration {
     SPENT.set(SPENT.get() + PROCESSOR_TIME.take() * STRETCH.get() / BATCH_ROWS);
     SPENT.get()
+}
+
+fn surge(percent: u32, seconds: u64) {
+    SURGE.set(Some((percent, Instant::now() + Duration::from_secs(seconds))));
+}
+
+/// A batch that is held back still belongs to the time at which it was `due`.
+fn surge_at(due: Instant) -> u32 {
+    SURGE.get().filter(|(_, end)| due < *end).map_or(100, |(percent, _)| percent)
 }
 
 fn put(table: RelationId, first: u32, count: u32) -> Put {
@@ -51,8 +60,10 @@ fn put(table: RelationId, first: u32, count: u32) -> Put {
 struct Loaded {
     _rig: Rig,
     workers: [Worker; 2],
-    /// When the last row that has been acknowledged was due.
-    acknowledged: Arc<Mutex<Instant>>,
+    /// For each table with a stream, when the last row that has been acknowledged was due.
+    acknowledged: BTreeMap<RelationId, Arc<Mutex<Instant>>>,
+    /// The views that have been seen to trail.
+    trailed: BTreeSet<RelationId>,
     /// The most staleness that each ready view has had, oldest view first.
     peaks: BTreeMap<RelationId, Duration>,
 }
@@ -60,19 +71,27 @@ struct Loaded {
 impl Loaded {
     /// With ready views of these loads, once the stream is steady.
     async fn start(percents: &[u32]) -> Self {
-        let ((_rig, a, b), began) = (Rig::start_with_costs(processor_time).await, Instant::now());
-        let mut this = Self { _rig, workers: [a, b], acknowledged: Arc::new(began.into()), peaks: BTreeMap::new() };
+        let ((_rig, a, b), (acknowledged, trailed, peaks)) =
+            (Rig::start_with_costs(processor_time).await, Default::default());
+        let mut this = Self { _rig, workers: [a, b], acknowledged, trailed, peaks };
         for &percent in percents {
             this.create(TABLE, percent).await;
         }
-        let mut stream = this.workers[0].produce(TABLE, "p", Duration::ZERO).await.unwrap();
-        let (acknowledged, mut due) = (this.acknowledged.clone(), Instant::now());
+        this.stream(TABLE).await;
+        this
+    }
+
+    /// Starts a table's stream, and waits until that is steady. Only that of [`TABLE`] surges.
+    async fn stream(&mut self, table: RelationId) {
+        let mut stream = self.workers[0].produce(table, "p", Duration::ZERO).await.unwrap();
+        let mut due = Instant::now();
+        let acknowledged = self.acknowledged.entry(table).or_insert(Arc::new(due.into())).clone();
         tokio::spawn(async move {
             for offset in 1.. {
-                due += BETWEEN_BATCHES / SURGE.get();
+                due += BETWEEN_BATCHES * 100 / if table == TABLE { surge_at(due) } else { 100 };
                 let acknowledged = acknowledged.clone();
                 sleep_until(due).await;
-                let batch = StreamBatch { put: put(TABLE, offset * BATCH_ROWS, BATCH_ROWS), ..batch(offset.into()) };
+                let batch = StreamBatch { put: put(table, offset * BATCH_ROWS, BATCH_ROWS), ..batch(offset.into()) };
                 let receipt = stream.send(offset.into(), batch).await.unwrap();
                 tokio::spawn(async move {
                     receipt.await.unwrap();
@@ -81,9 +100,8 @@ impl Loaded {
                 });
             }
         });
-        this.watch(10, |_| false).await;
-        this.peaks.clear();
-        this
+        self.watch(10, |_| false).await;
+        self.peaks.clear();
     }
 
     /// Has a further producer send so many `batches` to a table, so many `milliseconds` apart.
@@ -124,7 +142,10 @@ impl Loaded {
             for view in &views {
                 let was_readable = earlier.get(view.id).is_some_and(|view| view.is_ready());
                 assert!(!was_readable || view.state.name() != "backfilling", "{} was readable too early", view.name);
-                let staleness = view.staleness.map(|it| it.max(self.acknowledged.lock().elapsed()));
+                let upstream = earlier.get(view.id).map(|it| it.upstream()).unwrap_or_default();
+                let waits = upstream.iter().filter_map(|table| Some(self.acknowledged.get(table)?.lock().elapsed()));
+                let staleness = view.staleness.map(|it| waits.fold(it, Duration::max));
+                self.trailed.extend(view.is_trailing.then_some(view.id));
                 let peak = self.peaks.entry(view.id).or_default();
                 *peak = staleness.unwrap_or_default().max(*peak);
             }
@@ -138,6 +159,33 @@ impl Loaded {
     #[track_caller]
     fn assert_oldest_fresh(&self, count: usize) {
         assert!(self.peaks.values().take(count).all(|&peak| peak <= PROMISE), "{:.1?}", self.peaks);
+    }
+
+    /// The seconds until all views have been whole and fresh for the promised time, and 600 at most.
+    async fn seconds_until_fresh(&mut self) -> u64 {
+        let (began, mut late_at) = (Instant::now(), Instant::now());
+        while late_at.elapsed() < PROMISE && began.elapsed() < Duration::from_secs(600) {
+            self.peaks.clear();
+            let views = self.watch(1, |_| false).await;
+            if !views.iter().all(is_whole) || self.peaks.values().any(|&peak| peak > PROMISE) {
+                late_at = Instant::now();
+            }
+        }
+        (late_at - began).as_secs()
+    }
+
+    /// Watches an overload of so many `seconds` that has just begun. No view may trail, all must be fresh again within `max_seconds` of
+    /// its end, and the status must say what is wrong.
+    async fn assert_overload_passes(&mut self, seconds: u64, max_seconds: u64) {
+        let views = self.watch(seconds, |_| false).await;
+        let peaks = self.peaks.clone();
+        STRETCH.set(1);
+        let fresh_after = self.seconds_until_fresh().await;
+        println!("{:.1?}; {} views trailed; fresh after {fresh_after} s", peaks.values(), self.trailed.len());
+        assert_eq!(self.trailed, [].into());
+        assert!(views.iter().all(|view| view.throttled_by.as_deref() == Some("overload")), "{views:?}");
+        assert!(fresh_after <= max_seconds, "fresh after {fresh_after} s");
+        self.assert_whole_within(0).await;
     }
 
     /// All views must be whole within so many `seconds`, and then have all rows.
@@ -191,29 +239,59 @@ async fn of_more_views_than_fit_some_are_refused_and_no_ready_one_is_late() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn at_half_speed_the_oldest_views_stay_fresh_and_the_youngest_trail_until_it_ends() {
-    for seconds in [60, 61] {
-        let mut cluster = Loaded::start(&[7; 10]).await;
-        cluster.watch(seconds % 3, |_| false).await;
-        STRETCH.set(2);
-        let views = cluster.watch(seconds, |_| false).await;
-        assert!(views[9].is_trailing, "{}", describe(&views));
-        STRETCH.set(1);
-        cluster.assert_whole_within(10 * seconds).await;
-        cluster.assert_oldest_fresh(4);
+async fn a_minute_at_one_and_a_half_times_the_capacity_holds_back_the_stream_and_all_are_fresh_within_three() {
+    let mut cluster = Loaded::start(&[7; 10]).await;
+    surge(215, 60);
+    cluster.assert_overload_passes(60, 180).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_at_half_speed_holds_back_the_stream_and_all_are_fresh_within_three() {
+    let mut cluster = Loaded::start(&[7; 10]).await;
+    STRETCH.set(2);
+    cluster.assert_overload_passes(60, 180).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn machines_at_a_fifth_of_their_speed_make_no_view_overrun_its_budget() {
+    let mut cluster = Loaded::start(&[5; 10]).await;
+    STRETCH.set(5);
+    cluster.assert_overload_passes(60, 180).await;
+}
+
+/// A cluster with ten views of this load each, and then one with next to none on a second table with a stream.
+async fn beside_a_bystander(percent: u32) -> (Loaded, RelationId) {
+    let mut cluster = Loaded::start(&[percent; 10]).await;
+    let other = cluster.define(Kind::Table { key: vec![0] }).await;
+    let bystander = cluster.create(other, 1).await;
+    cluster.stream(other).await;
+    (cluster, bystander)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_outgrows_the_cluster_makes_no_view_of_another_table_late() {
+    for (percent, surge_percent) in [(6, 200), (7, 215), (5, 300)] {
+        let (mut cluster, bystander) = beside_a_bystander(percent).await;
+        surge(surge_percent, 60);
+        let views = cluster.watch(60, |_| false).await;
+        println!("{:.1?}", cluster.peaks[&bystander]);
+        assert!(cluster.peaks[&bystander] <= PROMISE && cluster.trailed.is_empty(), "{:.1?}", cluster.peaks);
+        assert!(views.iter().all(|view| view.throttled_by.is_some() == (view.id != bystander)), "{views:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn under_a_load_that_never_fitted_the_oldest_views_are_fresh_and_the_youngest_trail() {
-    for (percent, surge) in [(6, 2), (7, 2), (5, 3)] {
-        let mut cluster = Loaded::start(&[percent; 10]).await;
-        SURGE.set(surge);
-        let views = cluster.watch(30, |_| false).await;
-        assert!(views[9].is_trailing && views.is_sorted_by_key(|it| it.is_trailing), "{}", describe(&views));
-        cluster.assert_oldest_fresh(3);
-        SURGE.set(1);
-        cluster.assert_whole_within(60).await;
+async fn a_steady_stream_that_no_longer_fits_makes_another_tables_view_late_only_for_its_first_epochs() {
+    for stretch in [2, 4] {
+        let (mut cluster, bystander) = beside_a_bystander(7).await;
+        STRETCH.set(stretch);
+        cluster.watch(u64::from(4 * stretch), |_| false).await;
+        println!("at first {:.1?}", cluster.peaks[&bystander]);
+        cluster.peaks.clear();
+        cluster.watch(50, |_| false).await;
+        println!("then {:.1?}", cluster.peaks[&bystander]);
+        assert!(cluster.peaks[&bystander] <= PROMISE && cluster.trailed.is_empty(), "{:.1?}", cluster.peaks);
+        STRETCH.set(1);
     }
 }
 
@@ -233,16 +311,16 @@ async fn a_finite_load_at_any_pace_holds_back_only_its_own_producer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn views_are_shed_for_a_second_producer_once_its_overload_has_lasted() {
+async fn a_second_producer_that_overloads_a_table_for_good_does_not_hold_back_its_steady_one() {
     for (milliseconds, phase) in [(120, 0), (140, 300), (170, 600), (200, 900)] {
         let mut cluster = Loaded::start(&[4; 10]).await;
         sleep(Duration::from_millis(phase)).await;
         let load = cluster.load(TABLE, 1000, milliseconds).await;
-        let views = cluster.watch(35, |_| false).await;
-        assert!(views[9].is_trailing, "at {milliseconds} ms");
-        cluster.assert_oldest_fresh(2);
+        cluster.watch(60, |_| false).await;
+        assert!(cluster.trailed.is_empty(), "at {milliseconds} ms");
+        cluster.assert_oldest_fresh(10);
         load.abort();
-        cluster.assert_whole_within(60).await;
+        cluster.assert_whole_within(0).await;
     }
 }
 
@@ -269,39 +347,6 @@ async fn a_flood_whose_rows_become_dearer_has_only_one_long_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slowdown_near_capacity_stops_the_youngest_views_in_its_first_epoch() {
-    let mut cluster = Loaded::start(&[8, 8, 8, 8, 8, 7, 7, 7, 7, 7]).await;
-    sleep(Duration::from_secs(11)).await;
-    STRETCH.set(2);
-    cluster.watch(20, |_| false).await;
-    cluster.assert_oldest_fresh(4);
-}
-
-#[tokio::test(start_paused = true)]
-async fn views_that_were_shed_return_oldest_first() {
-    let mut cluster = Loaded::start(&[7; 10]).await;
-    STRETCH.set(2);
-    cluster.watch(10, |_| false).await;
-    for second in 10..120 {
-        STRETCH.set(if second < 60 { 2 } else { 1 });
-        let views = cluster.watch(1, |_| false).await;
-        assert!(views.is_sorted_by_key(|view| view.is_trailing), "after {second} s, {}", describe(&views));
-    }
-    cluster.assert_whole_within(0).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slowdown_after_a_long_heavy_load_is_no_flood() {
-    let mut cluster = Loaded::start(&[7; 10]).await;
-    cluster.watch(40, |_| false).await;
-    STRETCH.set(4);
-    cluster.watch(30, |_| false).await;
-    cluster.peaks.clear();
-    cluster.watch(20, |_| false).await;
-    cluster.assert_oldest_fresh(1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_overloaded_cluster_refuses_a_new_view_at_once_unless_it_needs_next_to_no_room() {
     let mut cluster = Loaded::start(&[7; 10]).await;
     STRETCH.set(2);
@@ -315,8 +360,7 @@ async fn an_overloaded_cluster_refuses_a_new_view_at_once_unless_it_needs_next_t
         "{}",
         describe(&views)
     );
-    assert!(is_whole(&views[11]), "{}", describe(&views));
-    cluster.assert_oldest_fresh(4);
+    assert!(views[..10].iter().chain([&views[11]]).all(is_whole), "{}", describe(&views));
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,6 +57,12 @@ impl Pool {
         }
     }
 
+    /// For how long its class has had each core, on average, since the executor started. A runtime doesn't say.
+    pub fn time_per_core(&self) -> Duration {
+        let Kind::Executor(executor, class, _) = &self.0 else { return Duration::ZERO };
+        executor.0.state.lock().queue.time(*class, executor.now()) / executor.0.cores as u32
+    }
+
     /// Starts `work`, which nobody waits for. It must not panic.
     pub fn spawn(&self, work: impl Future<Output: Send> + Send + 'static) {
         match &self.0 {

@@ -80,6 +80,8 @@ struct Line<T> {
     /// The tasks that are to be polled, and those that were preempted within a poll.
     ready: BTreeMap<Place, T>,
     preempted: BTreeMap<Place, T>,
+    /// The time of all its turns that have ended.
+    time: Duration,
     /// The time that the class has had, over its weight.
     pass: Duration,
     /// The time that a task would have had, if it had always had an equal share of the class.
@@ -99,14 +101,21 @@ pub(super) struct Queue<T> {
 
 impl<T> Queue<T> {
     pub fn new(cores: usize) -> Self {
-        let (pass, virtual_time) = Default::default();
-        let lines = Class::ALL.map(|_| Line { ready: BTreeMap::new(), preempted: BTreeMap::new(), pass, virtual_time });
+        let (time, pass, virtual_time) = Default::default();
+        let lines =
+            Class::ALL.map(|_| Line { ready: BTreeMap::new(), preempted: BTreeMap::new(), time, pass, virtual_time });
         Self { cores, lines, turns: Vec::new(), kept_until: Vec::new(), pass, serial: 0 }
     }
 
     /// The virtual time at which a new task of a class starts.
     pub fn virtual_time(&self, class: Class) -> Duration {
         self.lines[class as usize].virtual_time
+    }
+
+    /// For how long a class has had cores, in all, as of `now`.
+    pub fn time(&self, class: Class, now: Duration) -> Duration {
+        let running = self.turns.iter().filter(|turn| turn.class == class);
+        self.lines[class as usize].time + running.map(|turn| now.saturating_sub(turn.began)).sum::<Duration>()
     }
 
     /// Adds a task that has had this much `virtual_time`.
@@ -150,6 +159,7 @@ impl<T> Queue<T> {
         self.turns.retain(|other| *other != turn);
         self.kept_until.extend((turn.class == Class::Epochs).then_some(now + ANTICIPATION));
         let line = &mut self.lines[turn.class as usize];
+        line.time += time;
         line.pass += if turn.is_reserve { Duration::ZERO } else { time / turn.class.traits().1 };
         line.virtual_time += time / (running + line.ready.len() + line.preempted.len()) as u32;
         turn.place.0 + time

@@ -1,0 +1,106 @@
+use super::*;
+
+/// The milliseconds that the table's own writes take in a data epoch.
+const WRITES: u64 = 200;
+const TABLE: RelationId = RelationId(2);
+
+fn steady(report: &mut EpochReport) {
+    (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+}
+
+/// Ten ready views on one table, `v0` to `v9`, which bring the load to 70%.
+fn ten() -> Story {
+    let mut story = Story::running(true);
+    story.create("t", None).finish_stages("a", 2).finish_stages("b", 2);
+    (0..10).for_each(|view| _ = story.create(&format!("v{view}"), Some(2)));
+    story.wait(1000).symptoms(|_, report| steady(report));
+    story.costs = story.catalog.views().map(|(id, _)| (id, 120)).collect();
+    run(&mut story, 10, 1);
+    story
+}
+
+/// Goes on for so many `seconds`, on a machine that makes all work `stretch` times as long. Returns the views that trail in the last commit.
+fn run(story: &mut Story, seconds: u64, stretch: u64) -> Vec<RelationId> {
+    story.live(seconds, false, |it| {
+        stretch * (WRITES + it.view_times().map(|(_, time)| time.as_millis() as u64).sum::<u64>())
+    });
+    assert!(story.catalog.iter().all(|(_, it)| it.name == "new" || it.failure().is_none()));
+    story.commit.as_ref().unwrap().trailing.views().collect()
+}
+
+/// The table's writers have been held back for so many `SECONDS`, and any new view is far behind.
+fn held_back<const SECONDS: u64>(_: &Barrier, report: &mut EpochReport) {
+    steady(report);
+    report.held_back = [(TABLE, Duration::from_secs(SECONDS))].into();
+    for build in &mut report.builds {
+        (build.is_behind, build.stage_done, build.waiting_rows) = (true, false, 1000);
+    }
+}
+
+fn throttled_by(story: &mut Story) -> BTreeSet<Option<String>> {
+    let views = story.resume().say("a", ToLeader::Status(0)).status.take().unwrap().views;
+    views.into_iter().map(|view| view.throttled_by).collect()
+}
+
+fn new_failure(story: &Story) -> Option<&str> {
+    story.catalog.find("new").unwrap().1.failure()
+}
+
+#[test]
+fn an_overload_of_hours_neither_detaches_nor_fails_a_view_and_the_status_names_it() {
+    let mut story = ten();
+    assert_eq!(run(story.symptoms(held_back::<4>), 10, 2), []);
+    assert_eq!(throttled_by(&mut story), [None].into(), "no view is late yet");
+    assert_eq!(run(story.symptoms(held_back::<6>).skip(), 7500, 2), []);
+    assert!(story.shed.is_empty() && !story.trace.join(" ").contains(":queued"));
+    assert_eq!(throttled_by(&mut story), [Some("overload".into())].into());
+    run(story.symptoms(|_, report| steady(report)), 5, 1);
+    assert_eq!(throttled_by(&mut story), [None].into());
+}
+
+#[test]
+fn a_new_view_waits_through_a_short_overload_and_is_refused_at_once_by_one_that_has_lasted() {
+    let mut story = ten();
+    run(story.symptoms(held_back::<10>), 10, 2);
+    run(story.resume().create("new", Some(2)), 20, 2);
+    assert_eq!(new_failure(&story), None);
+    run(story.symptoms(held_back::<30>), 6, 2);
+    assert!(new_failure(&story).unwrap().contains("overloaded"));
+}
+
+#[test]
+fn a_cluster_that_gains_on_its_backlog_lets_a_new_view_wait() {
+    let mut story = ten();
+    story.symptoms(|barrier, report| {
+        held_back::<60>(barrier, report);
+        report.backlog = Duration::from_secs(10_000 - barrier.epoch.0);
+    });
+    run(&mut story, 10, 2);
+    run(story.resume().create("new", Some(2)), 120, 2);
+    assert_eq!(new_failure(&story), None);
+}
+
+#[test]
+fn epochs_that_mostly_wait_leave_more_room_than_those_that_compute() {
+    for is_waiting in [false, true] {
+        let mut story = ten();
+        if is_waiting {
+            story.symptoms(|_, report| {
+                steady(report);
+                report.processor_time = Duration::from_millis(700);
+            });
+        }
+        run(&mut story, 20, 1);
+        story.resume().create("new", Some(2)).has_caught_up = true;
+        story.costs.insert(story.catalog.find("new").unwrap().0, 300);
+        assert_eq!(run(&mut story, 30, 1).is_empty(), is_waiting);
+    }
+}
+
+#[test]
+fn cold_second_homes_are_filled_only_once_a_busy_cluster_has_time() {
+    let mut story = ten();
+    story.lose("b").resume();
+    assert!(story.live(20, true, |_| 1400).holds_second_homes);
+    assert!(!story.live(5, false, |_| 700).holds_second_homes);
+}
