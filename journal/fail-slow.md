@@ -1,5 +1,7 @@
 # Workers that fail slowly
 
+**Since replaced** by [one rule for slow workers](slow-workers.md).
+
 **Problem.** [Weights](stragglers.md) judged a worker by its time for a commit. That had four faults with one cause, which is that a time is speed and amount of work together.
 
 - It took two to six slow commits to rule out chance, so views were late long before. A worker that let no epoch end was never judged (seed 6410010).

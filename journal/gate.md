@@ -1,5 +1,7 @@
 # One gate for all suspicions
 
+The rows on pauses, uploads and weights have since become [one rule](slow-workers.md).
+
 **Problem.** Seven rules could take a worker out, and an eighth its weight. Each was right about one worker, and none looked at the cluster. On [120 machines](day-on-120.md) that left out
 91 at once, and then 17 in turn, as each failover made the neighbours look slow. Each such failure had so far got a threshold in its own detector.
 

@@ -1,5 +1,7 @@
 # Slow workers
 
+**Since replaced** by [one rule for slow workers](slow-workers.md).
+
 **Problem.** Epochs run in lockstep, so staleness grew for as long as one worker was slow. [Health](health.md) leaves out only a worker that fails its probes.
 
 **Chosen.** Each worker reports its time in an epoch, less its exchanges, and the leader adds its upload. A straggler gets a lower weight (`control/leader/placement/stragglers.rs`).

@@ -58,8 +58,8 @@ pub enum ToLeader {
     Suspicions(Vec<Suspicion>),
     /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
     Probed(Probe, Result<Duration, String>),
-    /// A measure of its speed.
-    Reading(Reading),
+    /// The large frames that it has received from each peer since it last said so.
+    Received(BTreeMap<Incarnation, Transfer>),
     /// A link between it and this process has fallen silent.
     Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
@@ -76,27 +76,6 @@ pub enum ToLeader {
     Warmed(Ticket, Warmth),
     /// It would take seconds to fetch what it lacks of the partitions of a [`FromLeader::SecondHome`].
     SecondHomeIsCold,
-}
-
-/// What a worker has measured of its own speed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Reading {
-    /// The share of the time for which its process has lately not run at all.
-    Pauses {
-        /// In the best of the last few periods.
-        least: f64,
-        /// In the worst.
-        most: f64,
-    },
-    /// An upload that a commit waits for is overdue, though none has failed.
-    Upload {
-        /// How long it has taken so far.
-        age: Duration,
-        /// The size of all uploads in flight, which share its path.
-        bytes: u64,
-    },
-    /// The large frames that it has received from each peer since the last such reading.
-    Received(BTreeMap<Incarnation, Transfer>),
 }
 
 /// Bytes that have crossed a link.
@@ -121,7 +100,7 @@ impl AddAssign for Transfer {
     }
 }
 
-/// A worker's requests to the store from one commit's upload to the next.
+/// A worker's requests to the store from one commit's upload to the next, but for those of background work.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StoreWait {
     /// The time in which any was in flight.
@@ -148,8 +127,6 @@ pub enum Probe {
     Ping,
     /// To store an object of so many bytes, and read it back.
     Object(usize),
-    /// The same, to show how long another worker's uploads should take. Nobody is judged by failing it.
-    Throughput(usize),
     /// To read the commit log.
     Log,
     /// To use the disk of its cache.
@@ -173,11 +150,7 @@ impl Probe {
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that suspicions are shared.
     pub fn object(bytes: u64) -> Self {
-        Self::Object(Self::object_bytes(bytes))
-    }
-
-    pub(crate) fn object_bytes(bytes: u64) -> usize {
-        (bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two()
+        Self::Object((bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two())
     }
 }
 

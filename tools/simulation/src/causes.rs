@@ -5,9 +5,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use seamline_core::Commit;
-
-use crate::audit::placement::has_even_shares;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
@@ -20,6 +17,8 @@ const LASTING: Duration = Duration::from_secs(3);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// An epoch that has taken about this long, outside any outage of the bucket, is given up, if a drop waits behind it.
 const HUNG: Duration = Duration::from_millis(14_500);
+/// A worker that makes commits late for this long may be left out.
+const SLOW_FOR: Duration = Duration::from_secs(10);
 /// How long after its cause a takeover or a recovery may come.
 const AFTERMATH: Duration = Duration::from_secs(6);
 
@@ -39,14 +38,12 @@ pub struct Causes {
     /// Whether a recovery for that is still to come, and how many have come.
     owes_drop_a_recovery: bool,
     recoveries_for_drops: u64,
-    /// When each worker's bucket was last slow, and until when one that alone has had a slow one may lose weight.
+    /// When each worker's bucket was last slow, and until when one that alone has long had a slow one may be left out.
     slowed: Spells,
-    may_shed_until: Duration,
-    /// How many recoveries have taken partitions from such a straggler, and how many have moved them either way.
-    sheddings: u64,
-    recoveries_for_weights: u64,
-    /// Each recovery that gives partitions back must have lessened this, before another is excused.
-    unevenness_at_last_regain: usize,
+    may_evict_until: Duration,
+    /// How many have been, and how many recoveries have left one out or taken it back.
+    evictions: u64,
+    recoveries_for_slowness: u64,
     /// When all workers had last been without the bucket for long enough to have said so.
     down_for_all_at: Duration,
     /// When the bucket last ailed for any node.
@@ -66,7 +63,7 @@ impl Causes {
     }
 
     /// A stranded worker is left out once, and taken back once. An epoch that holds up a drop is given up once. A worker whose
-    /// bucket alone is slow may shed partitions, and get them back.
+    /// bucket alone has been slow for ten seconds may be left out, and taken back.
     fn check_recoveries(&mut self, cluster: &Cluster) {
         let workers = cluster.workers();
         let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
@@ -97,7 +94,6 @@ impl Causes {
             workers.iter().any(|name| commit.is_some_and(|it| it.members.iter().all(|it| it.name != *name)));
         let is_returning = entry.as_ref().map(|entry| entry.generation) > commit.map(|commit| commit.generation);
         let is_return_timely = clock::now() < self.ailed_at + AFTERMATH;
-        assert!(!is_any_out || is_returning || is_return_timely, "a stranded worker is still out");
 
         if self
             .lacking
@@ -118,18 +114,22 @@ impl Causes {
 
         let is_slowed = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Slow);
         let slowed = Vec::from_iter(workers.iter().copied().filter(is_slowed));
-        if !lasting(&mut self.slowed, &slowed, Duration::ZERO).is_empty() && 2 * slowed.len() <= workers.len() {
-            self.may_shed_until = clock::now() + AFTERMATH;
+        let long_slowed = lasting(&mut self.slowed, &slowed, Duration::ZERO);
+        let is_late = |name: &Name| clock::now() >= self.slowed[name].start + SLOW_FOR;
+        if long_slowed.iter().any(is_late) && 2 * slowed.len() <= workers.len() {
+            self.may_evict_until = clock::now() + AFTERMATH;
         }
-        let sheds = self.sheddings < Mark::WeightLowered.count() && clock::now() < self.may_shed_until;
-        let unevenness = commit.filter(|it| !has_even_shares(it)).map(unevenness);
-        let regains = unevenness.is_some_and(|it| it < self.unevenness_at_last_regain);
+        let evictions = Mark::SlowWorkerLeftOut.count();
+        let is_for_slowness = self.recoveries_for_slowness < 2 * evictions;
+        assert!(
+            std::mem::replace(&mut self.evictions, evictions) == evictions || clock::now() < self.may_evict_until,
+            "a sound worker is left out as slow"
+        );
+        assert!(!is_any_out || is_returning || is_return_timely || is_for_slowness, "a stranded worker is still out");
 
-        let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops - self.recoveries_for_weights;
-        if self.recoveries < recoveries && (sheds || regains) {
-            self.unevenness_at_last_regain = unevenness.filter(|_| !sheds).unwrap_or(usize::MAX);
-            self.sheddings += u64::from(sheds);
-            self.recoveries_for_weights += 1;
+        let recoveries = Mark::GenerationReplaced.count() - self.recoveries_for_drops - self.recoveries_for_slowness;
+        if self.recoveries < recoveries && is_for_slowness {
+            self.recoveries_for_slowness += 1;
         } else if self.recoveries < recoveries && std::mem::take(&mut self.owes_drop_a_recovery) {
             self.recoveries_for_drops += 1;
         } else if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
@@ -170,9 +170,4 @@ fn lasting(spells: &mut Spells, ailing: &[Name], respite: Duration) -> Vec<Name>
     ailing.iter().for_each(|name| spells.entry(name).or_insert(now..now).end = now);
     spells.retain(|name, spell| ailing.contains(name) || now < spell.end + respite);
     ailing.iter().copied().filter(|name| now >= spells[name].start + LASTING).collect()
-}
-
-/// The sum of the squares of the members' shares.
-fn unevenness(commit: &Commit) -> usize {
-    (0..commit.members.len()).map(|worker| commit.ownership.partitions_of(worker).count().pow(2)).sum()
 }

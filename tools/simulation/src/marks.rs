@@ -47,7 +47,7 @@ marks! {
 
     LargePacketDropped ObjectRefused Crawled HalfSoundWorkerLeftOut
 
-    WeightLowered StragglerRelieved ZoneLost LeftOutForPauses LeftOutForUploads LeftOutForLinks MostWorkersAiled
+    StragglerRelieved ZoneLost SlowWorkerLeftOut PausesTolerated LeftOutForUploads LeftOutForLinks MostWorkersAiled
 
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
@@ -103,7 +103,7 @@ const LOGGED: &[(&str, Mark)] = &[
     ("is in doubt", Mark::AppendInDoubt),
     ("can't commit yet", Mark::CatalogNotStored),
     ("not admitted by", Mark::NotAdmitted),
-    ("% of a share: ", Mark::WeightLowered),
+    ("is left out: it is slow", Mark::SlowWorkerLeftOut),
     ("can't go on:", Mark::GenerationFailed),
     ("is resumed on", Mark::LinkResumed),
     ("is run here instead", Mark::RemoteScanRunHere),

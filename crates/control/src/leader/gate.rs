@@ -1,17 +1,16 @@
-//! Decides whether a worker under suspicion loses its partitions. The detectors ([probes](super::health), [readings](super::fail_slow)
-//! and [times](super::placement)) each judge one worker, and only propose.
+//! Decides whether a worker under suspicion loses its partitions. The [probes](super::health) and the rule for
+//! [slowness](super::slowness) each judge one worker, and only propose.
 //!
 //! What a suspect loses goes to its neighbours, who then have more to do and more to fetch, and so look suspect in their turn. A wrong
 //! verdict therefore spreads, unless something looks at the whole cluster:
 //!
-//! > At most a third of the workers are left out or have a small share. For slowness they go one at a time, and only to warm caches.
+//! > At most a third of the workers are left out.
 //!
-//! A charge counts only those that are as grave, so a straggler never shields a worker that stops commits. There are two exceptions for
+//! A failed probe counts only other failed probes, so a slow worker never shields one that stops commits. There are two exceptions for
 //! failed probes. A whole zone may go, as placement provides for that. And workers that have *blocked* the cluster are no mere suspects:
 //! as many as a zone may have go once the views are late, and any number once waiting can't be better than going on without them.
 //!
-//! A worker that is dead, silent or [cut off](super::reachability) needs no verdict, as no generation can run with it. But its loss
-//! moves partitions too, so the next slow worker waits until the cluster has recovered from that.
+//! A worker that is dead, silent or [cut off](super::reachability) needs no verdict, as no generation can run with it.
 //!
 //! History is kept by name, since a flapping worker loses its link to the leader as well.
 
@@ -35,20 +34,19 @@ pub(super) const MAX_BLOCKAGE: Duration = Duration::from_secs(20);
 /// How long a refusal is shown to operators after it was last made.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(5);
 
-/// What a worker is suspected of, from the least grave to the gravest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What a worker is left out for.
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Charge {
-    /// It takes longer than the others for its share.
-    Straggling,
-    /// It takes longer for the same work.
     Slowness,
-    FailedProbe,
+    /// See [`Verdict::needs_probation`].
+    FailedProbe {
+        needs_probation: bool,
+    },
 }
 
-/// A detector's proposal to take partitions from a worker.
+/// A proposal to leave out a worker that has failed a probe.
 pub(crate) struct Verdict {
     pub(crate) worker: LinkId,
-    pub(crate) charge: Charge,
     /// For operators.
     pub(crate) why: String,
     /// Whether it may pass its probes and still have the fault.
@@ -61,8 +59,8 @@ pub(crate) struct Verdict {
 pub(crate) struct Standing {
     pub(crate) zone: Option<String>,
     pub(crate) is_member: bool,
-    /// The gravest that has been upheld, or is being looked into.
-    pub(crate) charge: Option<Charge>,
+    /// Whether it is failing a probe that others pass, or is quarantined for that.
+    pub(crate) is_suspect: bool,
 }
 
 /// The workers among whom the third is counted.
@@ -74,7 +72,7 @@ impl Census {
     pub(crate) fn objection(&self, verdict: &Verdict, is_ready: impl FnOnce() -> bool) -> Option<String> {
         // Any other worker has no partitions to lose, or is giving them up.
         self.0.get(&verdict.worker)?;
-        let suspects = self.0.iter().filter(|(link, it)| **link == verdict.worker || it.charge >= Some(verdict.charge));
+        let suspects = self.0.iter().filter(|(link, it)| **link == verdict.worker || it.is_suspect);
         let zones = Vec::from_iter(suspects.map(|(_, it)| &it.zone));
         let too_many = self.is_over_a_third(zones.len()).then(|| {
             format!(
@@ -83,9 +81,6 @@ impl Census {
                 self.0.len()
             )
         });
-        if verdict.charge < Charge::FailedProbe {
-            return too_many.or_else(|| (!is_ready()).then(|| "the others aren't ready to take over".into()));
-        }
         let is_at_most_half = |count: usize| 2 * count <= self.0.len() + 1;
         let is_one_zone = zones.iter().all(|zone| zone.is_some() && *zone == zones[0])
             && is_at_most_half(self.0.values().filter(|it| it.zone == *zones[0]).count());
@@ -96,9 +91,16 @@ impl Census {
         too_many.filter(|_| !is_one_zone && !has_blocked())
     }
 
+    /// Whether a `member` would be within the third, beside all that are suspect or have yet to get their partitions back.
+    pub(crate) fn can_spare(&self, member: LinkId) -> bool {
+        !self.is_over_a_third(
+            self.0.iter().filter(|(link, it)| **link == member || it.is_suspect || !it.is_member).count(),
+        )
+    }
+
     /// Whether no other member is failing a probe.
     fn is_only_failing_member(&self, worker: LinkId) -> bool {
-        self.0.iter().all(|(link, it)| *link == worker || !it.is_member || it.charge < Some(Charge::FailedProbe))
+        self.0.iter().all(|(link, it)| *link == worker || !it.is_member || !it.is_suspect)
     }
 
     /// The third is rounded to the nearest number, so one of two may go.
@@ -148,13 +150,13 @@ enum State {
 }
 
 impl Gate {
-    /// Carries out a verdict on the worker with this `name`.
-    pub(crate) fn quarantine(&mut self, now: Duration, name: &str, process: Incarnation, verdict: Verdict) {
+    /// Leaves out the worker with this `name`.
+    pub(crate) fn quarantine(&mut self, now: Duration, name: &str, process: Incarnation, charge: Charge, why: String) {
         let last = self.records.get(name).map_or(Duration::ZERO, |record| record.probation);
-        let probation = if verdict.needs_probation { (2 * last).clamp(MIN_PROBATION, MAX_PROBATION) } else { last };
-        let wait = if verdict.needs_probation { probation } else { MIN_QUARANTINE };
-        let Verdict { charge, why, .. } = verdict;
-        let extension = if charge == Charge::FailedProbe { wait } else { MIN_QUARANTINE };
+        let needs_probation = charge != Charge::FailedProbe { needs_probation: false };
+        let probation = if needs_probation { (2 * last).clamp(MIN_PROBATION, MAX_PROBATION) } else { last };
+        let wait = if needs_probation { probation } else { MIN_QUARANTINE };
+        let extension = if charge == Charge::Slowness { MIN_QUARANTINE } else { wait };
         let (until, state, debts) = (now + wait, State::Quarantined, Debts::default());
         self.records
             .insert(name.to_owned(), Record { process, charge, why, until, extension, state, probation, debts });
@@ -184,7 +186,7 @@ impl Gate {
                 record.state = State::Returning;
             }
         }
-        self.records.retain(|_, record| now < record.until + FORGOTTEN_AFTER);
+        self.records.retain(|_, record| record.state != State::Back || now < record.until + FORGOTTEN_AFTER);
         self.refusals.retain(|_, (at, _)| now < *at + REFUSAL_SHOWN_FOR);
     }
 
@@ -211,13 +213,14 @@ impl Gate {
         Debts::default()
     }
 
-    /// What a worker counts as until it has partitions again, if it has lost them.
-    pub(crate) fn charge(&self, name: &str) -> Option<Charge> {
-        self.records.get(name).and_then(|record| match record.state {
-            State::Quarantined => Some(record.charge),
-            State::Returning => Some(Charge::Slowness),
-            State::Back => None,
-        })
+    /// Whether a worker has lost its partitions on suspicion, and has yet to get them back.
+    pub(crate) fn is_out(&self, name: &str) -> bool {
+        self.records.get(name).is_some_and(|record| record.state != State::Back)
+    }
+
+    /// Whether a worker is quarantined for failing a probe.
+    pub(crate) fn has_failed_a_probe(&self, name: &str) -> bool {
+        self.records.get(name).is_some_and(|it| it.state == State::Quarantined && it.charge != Charge::Slowness)
     }
 
     /// Why a worker is quarantined, if it is.

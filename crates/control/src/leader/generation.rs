@@ -24,11 +24,12 @@ use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
+use crate::leader::slowness::Part;
 use crate::leader::stall::Awaited;
 use crate::load::admission::Entrant;
 use crate::load::{DataEpoch, MAX_PERIOD};
-use crate::message::{FromLeader, Need, Start, Ticket};
-use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
+use crate::message::{FromLeader, Need, Start, StoreWait, Ticket};
+use crate::{Action, Holdings, LinkId, Now, PROMISED_STALENESS, Proposal, Settings};
 
 /// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
 /// one before.
@@ -50,10 +51,10 @@ struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
     slowest_epoch: Duration,
-    /// What each member has taken for its epochs, less their waits for peers, and for its upload.
-    worker_times: BTreeMap<WorkerIndex, Duration>,
-    /// The members whose requests have been failing. A smaller share would not make their retries any shorter.
-    retrying: BTreeSet<WorkerIndex>,
+    /// What each member has taken for it.
+    parts: BTreeMap<WorkerIndex, Part>,
+    /// The age of the oldest rows that its data epochs have left waiting in their producers.
+    backlog: Duration,
     object_count: u64,
     manifest_bytes: u64,
     held_back: Duration,
@@ -83,6 +84,8 @@ struct Committing {
     /// When each member had run the epoch, and so began its upload.
     ran_at: BTreeMap<WorkerIndex, Duration>,
     uploads: BTreeMap<WorkerIndex, Upload>,
+    /// Whether views were late by the time it was proposed.
+    is_late: bool,
     /// When it was handed to the log. From then on it can't be called off.
     proposed_at: Option<Duration>,
 }
@@ -157,6 +160,8 @@ pub(crate) struct LiveGeneration {
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
+    /// When the barrier of the last proposal was sent, or else the generation started.
+    proposed_barrier_at: Duration,
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
     /// Who has asked for each staging table.
@@ -198,6 +203,7 @@ impl LiveGeneration {
             is_handing_over: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
+            proposed_barrier_at: now,
             objects_named: 0,
             loaders: BTreeMap::new(),
             prepared: None,
@@ -256,11 +262,10 @@ impl LiveGeneration {
         }
     }
 
-    /// What each member has taken for the commit in flight, once that is proposed; unless it has been retrying.
-    pub(crate) fn worker_times(&self) -> Option<Vec<Option<Duration>>> {
-        let proposed = self.committing.as_ref().filter(|committing| committing.proposed_at.is_some())?;
-        let Uncommitted { worker_times, retrying, .. } = &proposed.contents;
-        Some(worker_times.iter().map(|(worker, &time)| (!retrying.contains(worker)).then_some(time)).collect())
+    /// Whether the commit that has just been proposed is late, and each member's part in it.
+    pub(crate) fn proposal_timing(&self) -> (bool, Vec<(LinkId, Part)>) {
+        let Committing { is_late, contents, .. } = self.committing.as_ref().expect("a proposal");
+        (*is_late, contents.parts.iter().map(|(worker, part)| (self.links[*worker], *part)).collect())
     }
 
     /// Whether it is open, and its end would cut short no bulk load and no hold on commits.
@@ -314,6 +319,11 @@ impl LiveGeneration {
     /// Whether the commit in flight has taken so long that work in the background is held back.
     fn is_stuck(&self, now: Duration) -> bool {
         self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
+    }
+
+    /// Whether workers have kept the next commit waiting for so long that views will be late.
+    pub(crate) fn is_overdue(&self, now: Duration) -> bool {
+        matches!(self.awaited(), Some((since, Awaited::Epoch(_) | Awaited::Uploads(_))) if now >= since + STUCK_AFTER)
     }
 
     /// Whether the commit in flight has taken so long that the next is due.
@@ -561,8 +571,10 @@ impl LiveGeneration {
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
         for (worker, report) in reports.iter().enumerate() {
-            *contents.worker_times.entry(worker).or_default() += report.busy_time;
-            contents.retrying.extend(report.is_retrying.then_some(worker));
+            let part = contents.parts.entry(worker).or_default();
+            part.time += report.busy_time;
+            part.is_retrying |= report.is_retrying;
+            contents.backlog = contents.backlog.max(report.backlog);
         }
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
@@ -640,17 +652,21 @@ impl LiveGeneration {
         &mut self,
         now: Duration,
         worker: WorkerIndex,
-        upload: Upload,
+        (upload, store_wait): (Upload, StoreWait),
         (last, its_catalog): (Option<&Commit>, &Catalog),
     ) -> Option<Action> {
         let committing = self.committing.as_mut()?;
         let upload_time = committing.ran_at.get(&worker).map_or(Duration::ZERO, |&ran_at| now - ran_at);
-        *committing.contents.worker_times.entry(worker).or_default() += upload_time;
+        let part = committing.contents.parts.entry(worker).or_default();
+        (part.time, part.store_wait) = (part.time + upload_time, store_wait);
         committing.uploads.insert(worker, upload);
         if committing.uploads.len() < self.links.len() {
             return None;
         }
         committing.proposed_at = Some(now);
+        let staleness = now - replace(&mut self.proposed_barrier_at, committing.barrier_at.elapsed);
+        committing.is_late = staleness + committing.contents.backlog > PROMISED_STALENESS
+            || committing.trailing.values().any(|overrun| *overrun == Overrun::Overload);
         let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
         let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
         committing.contents.object_count = objects_named - replace(&mut self.objects_named, objects_named);
@@ -763,6 +779,7 @@ impl LiveGeneration {
                 trailing: BTreeMap::new(),
                 ran_at: BTreeMap::new(),
                 uploads: BTreeMap::new(),
+                is_late: false,
                 proposed_at: None,
             });
             if self.course == Course::Closing {

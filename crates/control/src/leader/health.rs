@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::gate::{Charge, Debts, Verdict};
+use super::gate::{Debts, Verdict};
 use crate::message::{FromLeader, Probe, Suspicion};
 use crate::{Action, LinkId};
 
@@ -246,8 +246,7 @@ impl Health {
                 // A worker without the log holds up its producers, and no commit.
                 let blocked_for = if probe == Probe::Log { failed_for } else { failed_for.min(stalled_for) };
                 let why = inquiry.failures[&worker].why.clone();
-                verdicts
-                    .push((probe, Verdict { worker, charge: Charge::FailedProbe, why, needs_probation, blocked_for }));
+                verdicts.push((probe, Verdict { worker, why, needs_probation, blocked_for }));
             }
         }
         verdicts

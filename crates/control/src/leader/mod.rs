@@ -9,17 +9,18 @@
 
 mod cadence;
 mod clocks;
-mod fail_slow;
 mod gate;
 mod generation;
 mod handover;
 mod health;
 mod lags;
+mod narrow_links;
 mod placement;
 mod reachability;
 mod recovery;
 mod relief;
 mod roster;
+mod slowness;
 mod stall;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,14 +33,15 @@ use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownershi
 
 use crate::builds::Builds;
 use crate::catalog::commands;
-use crate::leader::fail_slow::FailSlow;
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
-use crate::leader::placement::Placer;
+use crate::leader::narrow_links::NarrowLinks;
+use crate::leader::placement::{Placer, is_balanced};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
+use crate::leader::slowness::Slowness;
 use crate::leader::stall::{Awaited, Stall, late_members};
-use crate::message::{FromLeader, Introduction, Probe, Progress, Role, Start, ToLeader};
+use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
 /// How often the roster is looked over.
@@ -95,7 +97,8 @@ pub struct Leader {
     silent: BTreeSet<String>,
     handover: Handover,
     placer: Placer,
-    fail_slow: FailSlow,
+    slowness: Slowness,
+    narrow_links: NarrowLinks,
     /// That of the last generation that has ended.
     recovery: Recovery,
     /// As it was last reported.
@@ -145,7 +148,8 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             silent: BTreeSet::new(),
             handover: Handover::default(),
-            fail_slow: FailSlow::default(),
+            slowness: Slowness::default(),
+            narrow_links: NarrowLinks::default(),
             recovery: Recovery::default(),
             pace: Pace::default(),
             rebalance_at: None,
@@ -228,9 +232,7 @@ impl Leader {
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
         let late = late_members(self.live().and_then(LiveGeneration::awaited), now);
-        if !late.is_empty() {
-            self.relieve_at_once(now, out);
-        }
+        self.judge_slowness(now, out);
         self.roster.health.note_late(late, now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
         if self.live().is_none_or(|live| live.proposed_at().is_none()) {
@@ -343,7 +345,7 @@ impl Leader {
         let (before, successors) = (&live.terms.ownership, self.handover.among(candidates));
         if !self.handover.is_for(&successors) {
             let members = live.terms.names();
-            if successors == live.links && self.placer.is_balanced((&members, before)) {
+            if successors == live.links && is_balanced((&members, before)) {
                 // Those who were warm have gone, and have left the newcomers that were passed over.
                 return self.handover.end();
             }
@@ -375,7 +377,6 @@ impl Leader {
         let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
         let is_expected = self.commit.as_ref().is_none_or(is_member);
         self.placer.meet(&introduction.name, introduction.zone.clone());
-        self.placer.stragglers.meet(&introduction.name, introduction.addresses.peer.incarnation);
         self.roster.add(link, introduction, is_expected);
         if !is_expected {
             self.roster.begin_checks(now, out);
@@ -385,7 +386,6 @@ impl Leader {
     fn lost(&mut self, now: Duration, link: LinkId) {
         self.refused.remove(&link);
         self.roster.remove(link, now);
-        self.fail_slow.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
         if let Phase::Running(live) = &mut self.phase {
             live.lost(link);
@@ -400,8 +400,9 @@ impl Leader {
             ToLeader::Time(_) => {}
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
-            ToLeader::Reading(reading) => self.take_reading(now, link, reading, out),
-            ToLeader::Probed(Probe::Throughput(_), outcome) => self.fail_slow.witnessed(link, outcome.ok(), now),
+            ToLeader::Received(transfers) => {
+                self.narrow_links.received(now, node.introduction.addresses.peer.incarnation, transfers)
+            }
             ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
@@ -444,9 +445,14 @@ impl Leader {
                     Progress::Paced(pace) => self.pace = pace,
                     Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
                     Progress::Uploaded(upload, store_wait) => {
-                        self.roster.nodes.entry(link).and_modify(|node| node.store_wait = store_wait);
-                        out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)));
-                        self.relieve_after_commit(now, out);
+                        let last = (self.commit.as_ref(), &self.catalog);
+                        if let Some(proposal) = live.uploaded(now, worker, (upload, store_wait), last) {
+                            out.push(proposal);
+                            let (is_late, parts) = live.proposal_timing();
+                            self.slowness.observe(now, is_late, &parts);
+                            self.narrow_links.clear();
+                            self.judge_slowness(now, out);
+                        }
                     }
                     Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
@@ -522,7 +528,7 @@ impl Leader {
         let least_memory_bytes = nodes.clone().filter_map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         let members = (&self.roster.names(&links)[..], &ownership);
-        self.rebalance_at = (!self.placer.is_balanced(members)).then(|| now + self.settings.rebalance_after);
+        self.rebalance_at = (!is_balanced(members)).then(|| now + self.settings.rebalance_after);
         let second_homes = self.placer.second_homes(members);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
@@ -550,7 +556,8 @@ impl Leader {
         }
         self.attempts += 1;
         let is_failover = !self.handover.is_due() && terms.moves_partitions();
-        self.fail_slow.clear_transfers();
+        self.slowness.end_spell();
+        self.narrow_links.clear();
         self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
@@ -667,8 +674,7 @@ impl Leader {
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
             let fault = self.roster.fault(*link, &cut_off).or(self.roster.gate.refusal(&row.name).cloned());
-            let error = fault.or(node.trouble.clone()).or(self.handover.describe(*link));
-            nodes.push(NodeStatus { error: error.or(self.placer.stragglers.describe(&row.name)), ..row });
+            nodes.push(NodeStatus { error: fault.or(node.trouble.clone()).or(self.handover.describe(*link)), ..row });
         }
         for (node, why) in self.refused.values().filter(|(node, _)| self.roster.find(&node.name).is_none()) {
             let role = if node.role == Role::Standby { "coordinator" } else { "worker" };

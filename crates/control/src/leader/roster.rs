@@ -13,7 +13,7 @@ use crate::catalog::size;
 use crate::leader::gate::{Census, Charge, Gate, Standing, Verdict};
 use crate::leader::health::Health;
 use crate::leader::reachability::Reachability;
-use crate::message::{Dials, FromLeader, Introduction, Probe, Role, StoreWait};
+use crate::message::{Dials, FromLeader, Introduction, Probe, Role};
 use crate::{Action, LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
@@ -25,8 +25,6 @@ pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
-    /// As of its last upload.
-    pub(crate) store_wait: StoreWait,
     pub(crate) draining: bool,
     /// Until when its second home counts as cold.
     pub(crate) cold_until: Duration,
@@ -98,7 +96,6 @@ impl Roster {
             introduction,
             reads: Reads::default(),
             trouble: None,
-            store_wait: StoreWait::default(),
             draining: false,
             cold_until: Duration::ZERO,
             missed_flush: Epoch::default(),
@@ -227,17 +224,19 @@ impl Roster {
         self.health.judge(&self.fit(), now, stalled_for)
     }
 
-    pub(crate) fn census(&self, is_straggler: impl Fn(&str) -> bool) -> Census {
+    pub(crate) fn census(&self) -> Census {
         let standing = |(&link, node): (&LinkId, &Node)| {
             let Introduction { name, zone, .. } = &node.introduction;
-            let upheld = self.gate.charge(name);
-            let charge = (self.health.is_suspect(link).then_some(Charge::FailedProbe))
-                .max(upheld)
-                .max(is_straggler(name).then_some(Charge::Straggling));
-            let counts = node.is_willing() && (node.is_member || upheld.is_some());
-            counts.then(|| (link, Standing { zone: zone.clone(), is_member: node.is_member, charge }))
+            let is_suspect = self.health.is_suspect(link) || self.gate.has_failed_a_probe(name);
+            let counts = node.is_willing() && (node.is_member || self.gate.is_out(name));
+            counts.then(|| (link, Standing { zone: zone.clone(), is_member: node.is_member, is_suspect }))
         };
         Census(self.nodes.iter().filter_map(standing).collect())
+    }
+
+    pub(crate) fn quarantine(&mut self, now: Duration, worker: LinkId, charge: Charge, why: String) {
+        let node = &self.nodes[&worker].introduction;
+        self.gate.quarantine(now, &node.name, node.addresses.peer.incarnation, charge, why);
     }
 
     /// Ends the quarantines of the workers that have passed their probes and served their time.

@@ -1,7 +1,5 @@
-use super::fail_slow::paused;
 use super::health::{NEVER, OBJECT, of_three};
 use super::membership::{WARMING, starts};
-use super::placement::slow_uploads;
 use super::*;
 
 const SIX: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -20,11 +18,6 @@ fn of_six(zone_count: usize) -> Story {
 }
 
 impl Story {
-    /// A worker hardly runs for so long, while a commit is late.
-    fn crawl(&mut self, name: &str, milliseconds: u64) -> &mut Self {
-        self.hang().read(&[name], milliseconds, paused(0.8)).resume()
-    }
-
     fn restart(&mut self, name: &'static str) -> &mut Self {
         let mut introduction = introduce(name, Role::Worker);
         introduction.addresses.peer.incarnation = Incarnation(1_000 + self.names.len() as u64);
@@ -108,7 +101,7 @@ fn a_member_that_alone_stops_commits_goes_as_soon_as_ever_although_a_third_are_o
 #[test]
 fn a_probation_ends_early_if_the_cluster_runs_short_of_workers() {
     let mut story = of_three();
-    story.crawl("c", 300).wait(20_000).crawl("c", 300).wait(35_000).crawl("c", 300);
+    story.crawl("c").wait(20_000).crawl("c").wait(35_000).crawl("c");
     story.probe_takes = |name, _, _| if name == "b" { NEVER } else { 10 };
     assert_eq!(story.suspicion(&["b"], OBJECT, 6_000).who_is_out(), "bc");
     assert_eq!(story.wait(3_000).who_is_out(), "b");
@@ -117,41 +110,56 @@ fn a_probation_ends_early_if_the_cluster_runs_short_of_workers() {
 #[test]
 fn a_worker_on_probation_stands_in_for_the_only_other_once_that_loses_the_store() {
     let mut story = Story::running(true);
-    story.crawl("b", 300).wait(20_000).crawl("b", 300).skip();
+    story.crawl("b").wait(20_000).crawl("b").skip();
     story.probe_takes = |name, probe, _| if (name, probe) == ("a", OBJECT) { NEVER } else { 10 };
     assert_eq!(starts(story.stall(UPLOADS).suspicion(&["a"], OBJECT, 9_000)), "bbbbbb");
 }
 
 #[test]
 fn a_slow_worker_stays_until_a_busy_cluster_has_recovered_from_its_last_failover() {
-    let losses: [fn(&mut Story) -> &mut Story; 3] = [
-        |story| story.lose("f"),
-        |story| story.report("a", Progress::Unreachable("f".into())),
-        |story| story.hang().read(&["f"], 300, paused(0.8)),
-    ];
+    let losses: [fn(&mut Story) -> &mut Story; 2] =
+        [|story| story.lose("f"), |story| story.report("a", Progress::Unreachable("f".into()))];
     for loss in losses {
         let mut story = of_six(0);
         loss(story.live(5, false, |_| 800)).live(2, true, |_| 800);
-        assert!(!story.hang().read(&["c"], 9_000, paused(0.8)).left_out.contains("c"));
+        story.hang().transfer(&[("a", "c", 800, 2_000), ("a", "b", 800, 10)]);
+        assert!(!story.wait(9_000).left_out.contains("c"));
         assert!(story.row("c").ends_with("the others aren't ready to take over"));
-        assert!(story.read(&["c"], 3_000, paused(0.8)).left_out.contains("c"));
+        assert!(story.wait(3_000).left_out.contains("c"));
     }
 }
 
 #[test]
-fn a_slow_worker_stays_while_its_second_homes_are_cold_but_not_for_ever() {
-    let crawl_beside = |cold, milliseconds: u64| {
+fn a_slow_worker_stays_while_its_second_homes_are_cold_and_the_operator_is_told_once() {
+    let lag_beside = |cold, commits| {
         let mut story = of_six(0);
-        story.hang();
-        for _ in 0..milliseconds / 300 {
-            story.say(cold, ToLeader::SecondHomeIsCold).read(&["c"], 300, paused(0.8));
-        }
+        story.lag_while("c", commits, 6_000, |story| _ = story.say(cold, ToLeader::SecondHomeIsCold));
         story
     };
-    assert_eq!(crawl_beside("b", 50_000).who_is_out(), "");
-    assert_eq!(crawl_beside("b", 9_000).read(&["c"], 1_800, paused(0.8)).who_is_out(), "c");
-    assert_eq!(crawl_beside("b", 60_000).who_is_out(), "c");
-    assert_eq!(crawl_beside("c", 300).who_is_out(), "c", "its own cache is of no use to the others");
+    let mut story = lag_beside("b", 50);
+    assert!(story.row("c").starts_with("active: it is slow") && story.row("c").ends_with("aren't ready to take over"));
+    assert_eq!(story.warnings.iter().filter(|it| it.starts_with("c is suspect")).count(), 1);
+    assert_eq!(story.wait(1_800).who_is_out(), "c");
+    assert_eq!(lag_beside("b", 9).resume().wait(10_000).row("c"), "active: ", "it has been mended");
+    assert_eq!(lag_beside("c", 3).wait(100).who_is_out(), "c", "its own cache is of no use to the others");
+}
+
+#[test]
+fn no_second_worker_goes_for_slowness_within_five_minutes() {
+    let mut story = of_six(0);
+    let first = story.crawl("c").now;
+    story.wait(20_000);
+    while story.now < first + Duration::from_secs(290) {
+        assert_eq!(story.lag("d", 1, 6_000).who_is_out(), "");
+    }
+    assert!(story.row("d").ends_with("in the last five minutes, so look for a hot key"), "{}", story.row("d"));
+    assert_eq!(story.lag("d", 2, 6_000).who_is_out(), "d");
+}
+
+#[test]
+fn a_worker_that_returns_as_slow_as_ever_goes_again_unless_another_has_been_the_cause_meanwhile() {
+    assert_eq!(of_six(0).crawl("c").wait(20_000).crawl("c").who_is_out(), "c");
+    assert_eq!(of_six(0).crawl("c").wait(20_000).crawl("d").crawl("c").who_is_out(), "");
 }
 
 #[test]
@@ -159,36 +167,29 @@ fn workers_that_have_yet_to_get_their_partitions_back_count_towards_the_third() 
     let mut story = of_six(0);
     let first = story.generation;
     for name in &SIX[1..] {
-        story.stall(|event| RAN(event) || UPLOADS(event) || WARMING(event)).wait(20_000).read(
-            &[name],
-            300,
-            paused(0.8),
-        );
+        story.lag(name, 3, 6_000);
         let answers = std::mem::take(&mut story.stalled);
-        story.stall(WARMING).play(answers.into()).wait(1_000);
+        story.stall(WARMING).play(answers.into()).wait(300_000).stalled.clear();
     }
     assert_eq!((story.generation.0 - first.0, story.commit.unwrap().members.len()), (2, 4));
 }
 
 #[test]
-fn a_straggler_counts_towards_the_third_but_shields_no_slower_worker() {
+fn a_slow_worker_that_is_out_shields_none_that_fails_its_probes() {
     let mut story = of_three();
-    assert_eq!(starts(slow_uploads(story.crawl("c", 300).skip(), 2)), "");
-
-    let mut story = of_three();
-    assert!(slow_uploads(&mut story, 2).row("b").contains("slower"));
-    assert_eq!(story.crawl("c", 300).who_is_out(), "c");
+    story.crawl("c").probe_takes = |name, _, _| if name == "b" { NEVER } else { 10 };
+    assert_eq!(story.suspicion(&["b"], OBJECT, 6_000).who_is_out(), "bc");
 }
 
 #[test]
 fn a_new_link_ends_no_probation_and_a_restart_forgets_no_relapse() {
     let mut story = of_three();
-    story.crawl("c", 300).wait(20_000).crawl("c", 300).wait(1_000).skip();
+    story.crawl("c").wait(20_000).crawl("c").wait(1_000).skip();
     assert_eq!(starts(story.lose("c").connect("c").wait(27_000)), "");
     assert_eq!(starts(story.wait(3_000)), "aaccbb");
 
-    assert_eq!(starts(story.crawl("c", 300).wait(1_000).restart("c").wait(1_000)), "aaabbb aaccbb");
-    assert_eq!(starts(story.crawl("c", 300).wait(118_000)), "aaabbb");
+    assert_eq!(starts(story.crawl("c").wait(1_000).restart("c").wait(1_000)), "aaabbb aaccbb");
+    assert_eq!(starts(story.crawl("c").wait(118_000)), "aaabbb");
     assert_eq!(starts(story.wait(3_000)), "aaccbb");
 }
 
@@ -200,11 +201,4 @@ fn a_new_link_clears_no_probe_that_is_owed() {
     assert_eq!(starts(story.lose("c").wait(5_000).connect("c").wait(60_000)), "");
     story.probe_takes = |_, _, _| 10;
     assert_eq!(starts(story.wait(6_000)), "aaccbb");
-}
-
-#[test]
-fn a_straggler_keeps_its_weight_on_a_new_link_but_not_through_a_restart() {
-    let mut story = Story::running(true);
-    assert!(slow_uploads(&mut story, 2).lose("b").connect("b").row("b").contains("slower"));
-    assert_eq!(story.restart("b").wait(1_000).row("b"), "active: ");
 }

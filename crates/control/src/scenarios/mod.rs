@@ -3,7 +3,6 @@
 
 mod admission;
 mod barriers;
-mod fail_slow;
 mod failures;
 mod gate;
 mod health;
@@ -12,6 +11,7 @@ mod membership;
 mod overload;
 mod placement;
 mod shadows;
+mod slowness;
 mod throttling;
 mod trailing;
 mod views;
@@ -27,7 +27,7 @@ use seamline_core::{
     SqlState, Upload,
 };
 
-use super::message::{Dials, Need, Probe, Progress, Role, Suspicion, Warmth};
+use super::message::{Dials, Need, Probe, Progress, Role, StoreWait, Suspicion, Warmth};
 use super::*;
 
 const NOWHERE: Extent = Extent { object: ObjectName::new(Generation(0), 0, 0), offset: 0, len: 0, checksum: 0 };
@@ -55,6 +55,8 @@ struct Story {
     costs: BTreeMap<RelationId, u64>,
     /// What else the workers report of each epoch.
     symptoms: fn(&Barrier, &mut EpochReport),
+    /// What each says with its uploads.
+    store_waits: BTreeMap<&'static str, StoreWait>,
     /// The last commit proposed, and its catalog.
     commit: Option<Commit>,
     committed: Catalog,
@@ -105,6 +107,7 @@ impl Story {
             commit: None,
             committed: Catalog::default(),
             symptoms: |_, _| {},
+            store_waits: BTreeMap::new(),
             stalls: |_| false,
             stalled: Vec::new(),
             trace: Vec::new(),
@@ -452,7 +455,8 @@ impl Story {
                 changelog_segments: Vec::new(),
                 next_sequence: 0,
             };
-            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, Default::default()))));
+            let store_wait = self.store_waits.get(self.names[link.0 as usize]).copied().unwrap_or_default();
+            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, store_wait))));
         }
         news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()
     }

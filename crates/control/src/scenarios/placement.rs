@@ -71,32 +71,3 @@ fn a_busy_cluster_hands_over_between_two_of_its_regular_data_epochs() {
     assert_eq!(starts(story.connect("c").wait(100)), "aaccbb");
     assert_eq!(story.data_epochs.len(), before);
 }
-
-/// Has worker `b` take 4 s for each of so many uploads.
-pub(super) fn slow_uploads(story: &mut Story, count: usize) -> &mut Story {
-    let of_b = |event: &Event| UPLOADS(event) && matches!(event, Event::Heard(LinkId(1), _));
-    (0..count).for_each(|_| {
-        story.stall(of_b).wait(5_000);
-        let upload = story.stalled.remove(0);
-        let next = story.step(upload);
-        story.play(next.into());
-    });
-    story.resume()
-}
-
-#[test]
-fn a_straggler_sheds_partitions_from_its_last_slow_commit_says_why_and_gets_them_back() {
-    let mut story = Story::running(true);
-    assert_eq!(starts(slow_uploads(&mut story, 2)), "aaaaba");
-    let nodes = story.say("a", ToLeader::Status(0)).status.take().unwrap().nodes;
-    assert!(nodes[1].state == "active" && nodes[1].error.as_ref().is_some_and(|why| why.contains("slower")));
-    assert_eq!(starts(story.wait(14_000)), "");
-    assert_eq!(starts(story.wait(60_000)), "aaabbb");
-}
-
-#[test]
-fn a_worker_that_is_late_because_its_requests_fail_is_no_straggler() {
-    let mut story = Story::running(true);
-    story.symptoms(|_, report| report.is_retrying = true);
-    assert_eq!(starts(slow_uploads(&mut story, 5)), "");
-}

@@ -15,7 +15,6 @@ use seamline_core::{Commit, Epoch, Position, Result, Timeline};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::snapshots::check_not_behind;
 use super::{Shared, WorkerAssignment, recovering};
@@ -159,8 +158,6 @@ impl Shared {
         let mut upkeep = interval(UPKEEP_EVERY);
         upkeep.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut has_asked_to_drain = false;
-        let (this, leader) = (self.clone(), line.sender.clone());
-        let _readings = AbortOnDropHandle::new(tokio::spawn(async move { this.send_readings(&leader).await }));
         loop {
             tokio::select! {
                 biased;

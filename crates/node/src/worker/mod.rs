@@ -25,12 +25,12 @@ mod prefetch;
 mod prepared;
 mod probes;
 mod producers;
-mod readings;
 mod reporter;
 mod sessions;
 mod snapshots;
 mod source_writer;
 mod status;
+mod store_waits;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};

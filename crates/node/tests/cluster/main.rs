@@ -3,6 +3,7 @@
 mod load;
 mod rig;
 mod scanners;
+mod slow_workers;
 mod upgrades;
 
 use std::time::Duration;

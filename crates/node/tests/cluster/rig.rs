@@ -92,6 +92,19 @@ impl Rig {
         .await
     }
 
+    /// The same with any `workers`, each with its own `processor_time`, and twelve partitions for each.
+    pub async fn start_with_costs_of(workers: &[(&'static str, fn() -> Duration)]) -> (Self, Worker, Vec<Worker>) {
+        Self::start_with(vec![0], |rig| {
+            let (partitions, expected_workers) = (12 * workers.len(), workers.len());
+            let leader =
+                rig.coordinator_with("leader", Settings { partitions, expected_workers, ..Settings::default() });
+            tokio::spawn(async move { leader.run().await });
+            let workers = Vec::from_iter(workers.iter().map(|&(name, time)| rig.worker_with_costs(name, time)));
+            (workers[0].clone(), workers)
+        })
+        .await
+    }
+
     fn worker_with_costs(&self, name: &'static str, processor_time: fn() -> Duration) -> Worker {
         let (environment, executor) = (self.environment(name), Executor::simulated(processor_time));
         let [foreground, storing, background] =
@@ -102,10 +115,7 @@ impl Rig {
         Worker::start(name.into(), addresses(name, &environment), host, environment)
     }
 
-    async fn start_with(
-        key: Vec<usize>,
-        start_nodes: impl FnOnce(&Self) -> (Worker, Worker),
-    ) -> (Self, Worker, Worker) {
+    async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
         let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
         let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
         let (a, b) = start_nodes(&rig);
@@ -134,7 +144,10 @@ impl Rig {
     }
 
     pub fn coordinator(&self, name: &'static str) -> Arc<Coordinator> {
-        let settings = Settings { partitions: 8, expected_workers: 2, ..Settings::default() };
+        self.coordinator_with(name, Settings { partitions: 8, expected_workers: 2, ..Settings::default() })
+    }
+
+    fn coordinator_with(&self, name: &'static str, settings: Settings) -> Arc<Coordinator> {
         Arc::new(Coordinator::new(
             name.into(),
             name.into(),

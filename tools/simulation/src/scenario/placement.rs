@@ -1,5 +1,6 @@
 //! How the story of a cluster with zones ends: a worker is slow for a while, and then a whole zone is lost.
 
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use super::{FAILOVER, Scenario, TIMEOUT};
@@ -10,79 +11,86 @@ use crate::world::Trouble;
 use crate::{clock, dice};
 
 const EVER: Duration = Duration::from_secs(3_600);
-/// One that was in flight, four that show the slowness, and one that has the new shares.
-const COMMITS_TO_RELIEF: u64 = 6;
+/// Two commits may pass before one is late. Three late ones then span ten seconds, or up to five if they are barely late. One more is in
+/// flight, one ends the generation, and one has the new shares.
+const COMMITS_TO_RELIEF: u64 = 10;
+/// A change waits for one commit and is in the next, so commits that take over half of this are late.
+const PROMISE: Duration = Duration::from_secs(5);
 
 impl Scenario {
-    /// A slow worker sheds partitions to warm caches, keeps its smaller share while it is slow, and then gets all back.
+    /// A worker whose uploads alone make commits late is left out, to warm caches, and gets all back once it is mended.
     pub(super) fn straggle(&mut self) {
         let (world, straggler) = (self.cluster.world, dice::pick(&self.cluster.workers()));
         self.await_even_shares();
-        let full_share = world.share_of(straggler);
         world.audit().placement.expects_warm_moves = true;
         world.afflict(Trouble::Straggling(straggler), EVER);
         let last_chance = Mark::CommitChecked.count() + COMMITS_TO_RELIEF;
-        while world.share_of(straggler) > full_share / 2.0 {
+        while world.share_of(straggler) > 0.0 {
             assert!(Mark::CommitChecked.count() < last_chance, "a straggler keeps its share");
             assert!(clock::now() < world.audit().latest().expect("a commit").at + TIMEOUT, "commits have stopped");
             self.work_for(Duration::from_secs(1), |_| {});
         }
         world.audit().placement.expects_warm_moves = false;
 
-        self.work_for(TIMEOUT, |_| assert!(world.share_of(straggler) < full_share, "a straggler has its share back"));
+        self.work_in_spite_of_slow(straggler);
         world.heal();
         self.await_even_shares();
         Mark::StragglerRelieved.hit();
     }
 
-    /// Slowness that all workers share moves nothing. One that alone is so slow is left out in seconds, never has its whole
-    /// share while that lasts, and then gets it back.
+    /// Slowness that all workers share moves nothing, and nor do pauses that leave the views on time. A worker that alone makes them
+    /// late is left out, and gets its share back once it is mended.
     pub(super) fn fail_slowly(&mut self) {
         let (world, workers) = (self.cluster.world, self.cluster.workers());
         let (trouble, mark) = dice::pick(&[
-            (Trouble::Throttled as fn(Name) -> Trouble, Mark::LeftOutForPauses),
+            (Trouble::Throttled as fn(Name) -> Trouble, Mark::PausesTolerated),
             (Trouble::SlowUploads, Mark::LeftOutForUploads),
             (Trouble::NarrowLinks, Mark::LeftOutForLinks),
         ]);
-        let (victim, members) =
-            (dice::pick(&workers), || world.audit().latest().expect("a commit").commit.members.len());
-        let is_throttled = trouble(victim) == Trouble::Throttled(victim);
-        let afflict = |slow: &[Name]| {
-            slow.iter().for_each(|&worker| world.afflict(trouble(worker), EVER));
-            // Work takes no time here, so pauses alone would make no commit late.
-            for &worker in workers.iter().filter(|_| is_throttled) {
-                world.afflict(Trouble::SlowUploads(worker), EVER);
-            }
-        };
+        let (victim, latest) = (dice::pick(&workers), || world.audit().latest().expect("a commit"));
         self.await_even_shares();
-        let generation = || world.audit().latest().expect("a commit").commit.generation;
-        let first = generation();
-        afflict(&workers);
+        let first = latest().commit.generation;
+        workers.iter().for_each(|&worker| world.afflict(trouble(worker), EVER));
         self.work_for(FAILOVER, |_| {});
         world.heal();
-        self.work_for(FAILOVER / 2, |_| assert_eq!(generation(), first, "partitions move for what slows all"));
+        self.work_for(FAILOVER / 2, |_| {
+            assert_eq!(latest().commit.generation, first, "partitions move for what slows all")
+        });
 
         self.await_even_shares();
-        let full_share = world.share_of(victim);
-        afflict(&[victim]);
-        let deadline = clock::now() + TIMEOUT / 2;
-        while world.share_of(victim) > 0.0 {
-            assert!(clock::now() < deadline, "a worker that fails slowly stays in");
-            assert_eq!(members(), workers.len(), "a sound worker is left out");
-            self.work_for(FAILOVER / 2, |_| {});
+        world.afflict(trouble(victim), EVER);
+        if trouble(victim) == Trouble::Throttled(victim) {
+            // Work takes no time here, so pauses make no commit late.
+            self.work_for(TIMEOUT, |_| {
+                assert_eq!(latest().commit.members.len(), workers.len(), "a harmless worker is out")
+            });
+            mark.hit();
+        } else {
+            mark.hit_if(self.work_in_spite_of_slow(victim));
         }
-        // A generation may still end, for a drop that a long epoch holds up. That moves nothing.
-        let ownership = || world.audit().latest().expect("a commit").commit.ownership.clone();
-        let (without_it, shares) = (generation(), ownership());
-        self.work_for(TIMEOUT / 2, |_| {
-            assert!(world.share_of(victim) < full_share, "a worker that still fails slowly is back");
-            let is_tried = world.audit().placement.last_generations[victim] > without_it;
-            assert!(!is_throttled || !is_tried, "a worker that is still paused is tried again");
-            assert!(!is_throttled || ownership() == shares, "partitions move while a worker is paused");
-        });
         world.heal();
         self.await_even_shares();
-        mark.hit();
+    }
+
+    /// For a minute, no other worker is left out, and the `slow` one makes no more than [`COMMITS_TO_RELIEF`] commits in a row late.
+    /// Returns whether it has been left out.
+    fn work_in_spite_of_slow(&mut self, slow: Name) -> bool {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let latest = || world.audit().latest().expect("a commit");
+        let (last, late_count, has_gone) = (RefCell::new(latest()), Cell::new(0), Cell::new(false));
+        self.work_for(TIMEOUT, |_| {
+            let latest = latest();
+            let is_member = |name: Name| latest.commit.members.iter().any(|member| member.name == name);
+            assert!(workers.iter().all(|&name| name == slow || is_member(name)), "a sound worker is left out");
+            assert!(clock::now() < latest.at + TIMEOUT / 2, "commits have stopped");
+            has_gone.set(has_gone.get() || !is_member(slow));
+            if latest.commit.epoch != last.borrow().commit.epoch {
+                let is_late = 2 * (latest.at - last.replace(latest.clone()).at) > PROMISE;
+                late_count.set(if is_late && is_member(slow) { late_count.get() + 1 } else { 0 });
+                assert!(late_count.get() <= COMMITS_TO_RELIEF, "a worker that makes commits late stays in");
+            }
+        });
+        has_gone.get()
     }
 
     /// Whatever ails most workers but lets commits go on, at most a third or one zone go. Once it ends, each gets its share back and every

@@ -20,7 +20,7 @@ use crate::dice;
 use crate::marks::Mark;
 use crate::names::COORDINATORS;
 
-/// What an upload takes a straggler with an even share.
+/// What an upload takes a straggler.
 const STRAGGLING_UPLOAD: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy)]
@@ -49,7 +49,7 @@ impl ObjectStore for Objects {
         let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
         let is_real_work = name(&path).is_some_and(|it| it != ObjectName::of_probe(it.sequence));
         if is_real_work && world.has(Trouble::Straggling(self.0.name)) {
-            tokio::time::sleep(STRAGGLING_UPLOAD.mul_f64(world.share_of(self.0.name))).await;
+            tokio::time::sleep(STRAGGLING_UPLOAD).await;
         }
         if name(&path).is_some() && world.has(Trouble::SlowUploads(self.0.name)) {
             tokio::time::sleep(dice::millis(1_700..1_900)).await;

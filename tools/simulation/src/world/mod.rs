@@ -48,7 +48,7 @@ pub enum Trouble {
     SmallPackets(Name, bool),
     /// The node runs only now and then, but often enough not to seem dead.
     Crawling(Name),
-    /// The worker's uploads take seconds, in proportion to its share of the partitions.
+    /// The worker's uploads take seconds, but for those of its probes.
     Straggling(Name),
     /// The worker runs for only a fifth of the time, as under a quota.
     Throttled(Name),

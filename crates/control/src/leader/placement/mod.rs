@@ -5,7 +5,6 @@
 
 mod balance;
 mod ring;
-mod stragglers;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -14,8 +13,6 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-pub(crate) use self::stragglers::{Reweighing, excuse_store_waits};
-use self::stragglers::{Stragglers, Weight};
 use self::zones::Zone;
 
 /// The names of some workers, in the order of their indexes, and their partitions.
@@ -31,7 +28,6 @@ pub(crate) struct Placer {
     planned_anchors: BTreeMap<String, Partition>,
     /// The zone of each worker that has connected. It outlasts the worker, whose second homes follow from it.
     zones: BTreeMap<String, Option<String>>,
-    pub(crate) stragglers: Stragglers,
 }
 
 impl Placer {
@@ -58,17 +54,17 @@ impl Placer {
         Ownership::new((0..).take(partitions).map(|partition| ring[places.owner(partition)]).collect())
     }
 
-    /// Shares for the `successors` that are even, but for their weights.
+    /// Even shares for the `successors`.
     pub(crate) fn share_evenly(&mut self, before: Members, successors: &[&str]) -> Ownership {
         let (places, ownership) = (places_among(before.0, successors), before.1);
         let owners = Vec::from_iter((0..).take(ownership.partition_count()).map(|it| places[ownership.owner(it)]));
         let unmoved = owners.iter().copied().collect::<Option<_>>().map(Ownership::new);
-        if let Some(unmoved) = unmoved.filter(|it| self.is_balanced((successors, it))) {
+        if let Some(unmoved) = unmoved.filter(|it| is_balanced((successors, it))) {
             unmoved
         } else if self.has_second_homes {
             let anchors = self.plan_anchors(before, &owners, successors);
             let order = ring::order(&owners, &anchors, &self.zones(successors));
-            ring::arrange(&owners, &order, &self.weights(successors))
+            ring::arrange(&owners, &order)
         } else {
             balance::balance(owners, successors.len())
         }
@@ -90,10 +86,10 @@ impl Placer {
         anchors
     }
 
-    /// Shares for the `survivors` in which each has only what it has cached, if there are such. Stragglers shed what they can.
+    /// Shares for the `survivors` in which each has only what it has cached, if there are such.
     pub(crate) fn fail_over(&self, before: Members, survivors: &[&str]) -> Option<Ownership> {
         let homes = self.second_homes(before)?;
-        ring::fail_over((before.1, &homes), &places_among(before.0, survivors), &self.weights(survivors))
+        ring::fail_over((before.1, &homes), &places_among(before.0, survivors))
     }
 
     /// For each partition, the worker that keeps it cached beside its owner, if the cluster has such.
@@ -101,18 +97,15 @@ impl Placer {
         self.has_second_homes.then(|| ring::second_homes(ownership, &self.zones(names)))
     }
 
-    /// Whether each worker's share is within one partition of its due.
-    pub(crate) fn is_balanced(&self, members: Members) -> bool {
-        self.stragglers.is_balanced(members)
-    }
-
     fn zones(&self, names: &[&str]) -> Vec<Zone<'_>> {
         names.iter().map(|name| self.zones.get(*name)?.as_deref()).collect()
     }
+}
 
-    fn weights(&self, names: &[&str]) -> Vec<Weight> {
-        names.iter().map(|name| self.stragglers.weight(name)).collect()
-    }
+/// Whether each worker's share is within one partition of an even one.
+pub(crate) fn is_balanced(members: Members) -> bool {
+    let even = members.1.partition_count() as f64 / members.0.len() as f64;
+    shares(members).into_iter().all(|share| (share as f64 - even).abs() < 1.0)
 }
 
 /// How many partitions each member has.

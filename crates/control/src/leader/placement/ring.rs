@@ -18,7 +18,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-use super::stragglers::{FULL_WEIGHT, Weight};
 use super::zones::{self, Zone};
 
 /// How many workers share a lost one's partitions, if the cluster has so many. Each then has an eighth more to do. A wider spread
@@ -49,14 +48,13 @@ pub(super) fn order(owners: &[Option<WorkerIndex>], anchors: &[Partition], zones
     ring
 }
 
-/// Gives each worker an arc in proportion to its weight, in that `order`, and turns the ring so that most partitions stay with
+/// Gives each worker an even arc, in that `order`, and turns the ring so that most partitions stay with
 /// their present `owners`.
-pub(super) fn arrange(owners: &[Option<WorkerIndex>], order: &[WorkerIndex], weights: &[Weight]) -> Ownership {
-    let (partitions, total_weight) = (owners.len(), weights.iter().sum());
-    let (mut layout, mut arcs, mut weight_so_far) = (Vec::with_capacity(partitions), vec![0..0; order.len()], 0);
-    for &worker in order {
-        weight_so_far += weights[worker];
-        arcs[worker] = layout.len()..(weight_so_far * partitions).div_ceil(total_weight);
+pub(super) fn arrange(owners: &[Option<WorkerIndex>], order: &[WorkerIndex]) -> Ownership {
+    let partitions = owners.len();
+    let (mut layout, mut arcs) = (Vec::with_capacity(partitions), vec![0..0; order.len()]);
+    for (place, &worker) in (1..).zip(order) {
+        arcs[worker] = layout.len()..(place * partitions).div_ceil(order.len());
         layout.resize(arcs[worker].end, worker);
     }
 
@@ -109,12 +107,11 @@ pub(super) fn second_homes(ownership: &Ownership, zones: &[Zone]) -> Vec<WorkerI
 /// The partitions that a worker could pass to each of its neighbours, the nearest to that one last.
 type Passable = BTreeMap<WorkerIndex, Vec<Partition>>;
 
-/// The ownership once some workers are gone, and stragglers have shed what their `weights` don't allow them. `survivors` has the
+/// The ownership once some workers are gone. `survivors` has the
 /// new index of each old worker that is left. There is none if some partition has lost both its owner and its second home.
 pub(super) fn fail_over(
     (before, homes): (&Ownership, &[WorkerIndex]),
     survivors: &[Option<WorkerIndex>],
-    weights: &[Weight],
 ) -> Option<Ownership> {
     let partitions = before.partition_count();
     let home = |partition: Partition| survivors[homes[usize::from(partition)]];
@@ -126,7 +123,7 @@ pub(super) fn fail_over(
     let (mut passable, mut gainers) = (vec![Passable::new(); shares.len()], Vec::new());
     for (mut arc, worker) in arcs(before, survivors.len()).into_iter().zip(survivors) {
         let Some(worker) = *worker else { continue };
-        gainers.extend((shares[worker] > arc.len() || weights[worker] < FULL_WEIGHT).then_some(worker));
+        gainers.extend((shares[worker] > arc.len()).then_some(worker));
         let middle = arc.len().div_ceil(2);
         arc[..middle].reverse();
         for (partition, neighbour) in arc.into_iter().filter_map(|it| Some((it, home(it)?))) {
@@ -135,13 +132,10 @@ pub(super) fn fail_over(
     }
 
     let tolerated = partitions * (FAILOVER_SPREAD + 1) / (FAILOVER_SPREAD * survivors.len());
-    // A straggler is never too busy for its last partition.
-    let load =
-        |worker: WorkerIndex, share: usize| if share > 1 { share * FULL_WEIGHT / weights[worker] } else { share };
-    while let Some(busiest) = gainers.iter().copied().max_by_key(|&it| load(it, shares[it]))
-        && load(busiest, shares[busiest]) > tolerated
+    while let Some(busiest) = gainers.iter().copied().max_by_key(|&it| shares[it])
+        && shares[busiest] > tolerated
     {
-        let has_capacity = |worker: WorkerIndex| load(worker, shares[worker] + 1) < load(busiest, shares[busiest]);
+        let has_capacity = |worker: WorkerIndex| shares[worker] + 1 < shares[busiest];
         let chain = shortest_chain(&passable, busiest, has_capacity);
         gainers.retain(|&worker| worker != busiest || !chain.is_empty());
         for (from, to) in chain {

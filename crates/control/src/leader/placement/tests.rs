@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use super::*;
 
 #[derive(Clone)]
@@ -96,7 +94,7 @@ fn when_workers_join_the_others_fetch_next_to_nothing() {
     for (workers, newcomers) in [(4, &["x"][..]), (4, &["x", "y"]), (4, &["w", "x", "y", "z"]), (24, &["x", "y"])] {
         let before = Cluster::new(4096, workers);
         let after = before.with(&mut Placer::new(true), newcomers);
-        assert!(Placer::new(true).is_balanced(after.members()) && after.has_one_arc_each());
+        assert!(is_balanced(after.members()) && after.has_one_arc_each());
         let cold = before.cold_owners(&after).into_iter().filter(|it| !newcomers.contains(it)).count();
         assert!(cold <= 4096 / 100, "{cold} among {workers} and {newcomers:?}");
     }
@@ -208,111 +206,4 @@ fn in_whatever_order_workers_join_zones_alternate_if_they_can_and_second_homes_a
             assert_eq!(cluster.has_second_homes_abroad(&placer), largest_zone < 6, "{zones}");
         }
     }
-}
-
-/// A cluster whose commits come 2 s apart, and take each worker a second at full speed and an even share.
-struct Race {
-    placer: Placer,
-    cluster: Cluster,
-    /// The part of that second that no smaller share saves.
-    fixed: f64,
-    now: Duration,
-    generations: usize,
-}
-
-impl Race {
-    fn new(workers: usize, fixed: f64) -> Self {
-        let (placer, cluster) = (Placer::new(true), Cluster::new(1200, workers));
-        Self { placer, cluster, fixed, now: Duration::ZERO, generations: 0 }
-    }
-
-    /// For so many `commits`, each worker takes as many times longer as `slowness` says.
-    fn run(&mut self, commits: usize, mut slowness: impl FnMut(WorkerIndex) -> f64) -> &mut Self {
-        for _ in 0..commits {
-            self.now += Duration::from_secs(2);
-            let seconds = |worker| slowness(worker) * (self.fixed + (1.0 - self.fixed) * self.share(worker));
-            let times =
-                Vec::from_iter((0..self.cluster.names.len()).map(seconds).map(Duration::from_secs_f64).map(Some));
-            let before = self.cluster.clone();
-            let excused = vec![Duration::ZERO; times.len()];
-            for change in self.placer.stragglers.observe(self.now, before.members(), &times, &excused) {
-                self.cluster.ownership = match change {
-                    Reweighing::Raised => self.placer.share_evenly(before.members(), &before.names),
-                    Reweighing::Lower { worker, weight, .. } => {
-                        self.placer.stragglers.lower(self.now, before.names[worker], weight);
-                        self.placer.fail_over(before.members(), &before.names).unwrap()
-                    }
-                };
-                assert!(change == Reweighing::Raised || before.cold_owners(&self.cluster).is_empty());
-                assert!(self.cluster.has_one_arc_each() && self.placer.is_balanced(self.cluster.members()));
-                self.generations += 1;
-            }
-        }
-        self
-    }
-
-    /// In even shares.
-    fn share(&self, worker: WorkerIndex) -> f64 {
-        (shares(self.cluster.members())[worker] * self.cluster.names.len()) as f64 / 1200.0
-    }
-}
-
-fn second_worker_takes(times: f64) -> impl Fn(WorkerIndex) -> f64 {
-    move |worker| if worker == 1 { times } else { 1.0 }
-}
-
-#[test]
-fn a_straggler_sheds_only_to_warm_caches_and_then_keeps_its_share_until_it_recovers() {
-    for workers in [2, 3, 6, 24] {
-        for (slowness, fixed) in [(2.0, 0.0), (2.0, 0.4), (5.0, 0.0), (5.0, 0.2), (5.0, 0.6)] {
-            let (mut race, case) = (Race::new(workers, fixed), (workers, slowness, fixed));
-            assert!(race.run(5, second_worker_takes(slowness)).share(1) * slowness < 1.7, "{case:?}");
-            let settled = race.run(30, second_worker_takes(slowness)).generations;
-            assert_eq!(race.run(1000, second_worker_takes(slowness)).generations, settled, "{case:?}");
-            assert_eq!(race.run(50, |_| 1.0).share(1), 1.0, "{case:?}");
-        }
-    }
-}
-
-#[test]
-fn a_mended_straggler_gets_its_share_back_although_a_smaller_one_saves_it_little() {
-    let mut race = Race::new(6, 0.9);
-    assert!(race.run(30, |worker| if worker == 1 { 8.0 } else { 2.0 }).share(1) < 0.3);
-    assert_eq!(race.run(150, |_| 2.0).share(1), 1.0);
-}
-
-#[test]
-fn a_mended_straggler_gets_its_share_back_although_every_seventh_commit_is_slow() {
-    let mut race = Race::new(6, 0.3);
-    assert!(race.run(30, second_worker_takes(5.0)).share(1) < 0.3);
-    (0..20).for_each(|_| _ = race.run(6, |_| 1.0).run(1, second_worker_takes(6.0)));
-    assert_eq!(race.share(1), 1.0);
-}
-
-#[test]
-fn nothing_moves_for_single_slow_commits_for_slowness_that_all_share_or_for_any_that_is_harmless() {
-    let mut race = Race::new(6, 0.3);
-    (0..100).for_each(|_| _ = race.run(1, second_worker_takes(10.0)).run(1, |_| 1.0));
-    race.run(100, |worker| 3.0 + worker as f64 / 4.0).run(100, |worker| if worker == 1 { 1.5 } else { 0.1 });
-    assert_eq!(race.generations, 0);
-}
-
-#[test]
-fn a_worker_that_is_slow_every_other_minute_soon_keeps_its_small_share() {
-    let mut race = Race::new(6, 0.3);
-    (0..60).for_each(|_| _ = race.run(30, second_worker_takes(2.5)).run(30, |_| 1.0));
-    assert!(race.generations <= 7 && race.share(1) < 0.5, "{} generations", race.generations);
-}
-
-#[test]
-fn waits_for_the_store_count_only_as_far_as_a_workers_latency_is_its_own() {
-    let counted_millis = |latency| {
-        let (quick, slow) = (Duration::from_millis(1_300), Duration::from_millis(4_100));
-        let wait = |time, latency| crate::message::StoreWait { time, latency: Duration::from_millis(latency) };
-        let mut times = [Some(quick), Some(slow)];
-        excuse_store_waits(&mut times, &[wait(quick, 400), wait(Duration::from_secs(4), latency)]);
-        times.map(|time| time.unwrap().as_millis())
-    };
-    assert_eq!(counted_millis(500), [1_300, 1_300], "it has more requests to make");
-    assert_eq!(counted_millis(2_400), [1_300, 3_100]);
 }

@@ -1,0 +1,121 @@
+//! The one rule for a worker that passes its [probes](super::health), but is so slow that it makes the views late.
+//!
+//! > It is left out once commits have been late for ten seconds, if it alone is the cause, its second homes are warm, and no other
+//! > worker has gone for slowness in five minutes. Otherwise the operator is told, and nothing moves.
+//!
+//! The leader can't tell a slow machine from the owner of a hot key, whose load would only move to a neighbour. So the rule acts only
+//! when the promise is broken already, and its mistakes can't spread. It judges whole commits, so no large write is cut short.
+//! Only a [narrow link](super::narrow_links) is judged within an epoch, once that is overdue. See `journal/slow-workers.md`.
+
+use std::time::Duration;
+
+use crate::LinkId;
+use crate::message::StoreWait;
+
+/// How long one worker must have made commits late, from the end of the first of them.
+const LATE_FOR: Duration = Duration::from_secs(10);
+/// The fewest late commits that count. One or two may be large writes.
+const MIN_LATE_COMMITS: u32 = 3;
+/// A worker is the cause if all others have waited for it for one part in this many of the time.
+const CAUSE_PART: u32 = 3;
+/// How long after one worker has gone for slowness another may.
+const BETWEEN_EVICTIONS: Duration = Duration::from_secs(300);
+/// How many times the median worker's latency to the store any worker may have by chance.
+const LATENCY_SPREAD: f64 = 1.5;
+
+/// One member's part in a commit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Part {
+    /// Its epochs, less their waits for peers, and its upload.
+    pub(crate) time: Duration,
+    pub(crate) store_wait: StoreWait,
+    /// Whether its requests to the store have been failing, which is for the probes to judge.
+    pub(crate) is_retrying: bool,
+}
+
+/// The late commits of one generation in which the same member was the slowest.
+struct Spell {
+    worker: LinkId,
+    /// When the first and the last of them were proposed, and how many there are.
+    first_at: Duration,
+    last_at: Duration,
+    commit_count: u32,
+    /// By how much it has taken longer than the next slowest, in all commits after the first.
+    excess: Duration,
+}
+
+impl Spell {
+    fn has_lasted(&self) -> bool {
+        self.last_at >= self.first_at + LATE_FOR && self.commit_count >= MIN_LATE_COMMITS
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Slowness {
+    spell: Option<Spell>,
+    /// Whether the last commit was late.
+    is_late: bool,
+    /// When a worker last went for slowness.
+    evicted_at: Option<Duration>,
+    /// Its name, unless another has been the cause since. Its return is a trial, so it may go again.
+    on_trial: Option<String>,
+}
+
+impl Slowness {
+    /// Takes the members' `parts` in a commit that has just been proposed.
+    pub(crate) fn observe(&mut self, now: Duration, is_late: bool, parts: &[(LinkId, Part)]) {
+        self.is_late = is_late;
+        let Some((worker, excess)) = slowest(parts) else { return };
+        self.spell.take_if(|spell| if is_late { spell.worker != worker } else { now >= spell.last_at + LATE_FOR });
+        if let Some(spell) = self.spell.as_mut().filter(|spell| spell.worker == worker) {
+            spell.excess += excess;
+            if is_late {
+                (spell.last_at, spell.commit_count) = (now, spell.commit_count + 1);
+            }
+        }
+        self.spell.take_if(|spell| spell.has_lasted() && spell.excess * CAUSE_PART < spell.last_at - spell.first_at);
+        if is_late && self.spell.is_none() {
+            self.spell = Some(Spell { worker, first_at: now, last_at: now, commit_count: 1, excess: Duration::ZERO });
+        }
+    }
+
+    /// The member that is the cause of lasting lateness, if one is, and why.
+    pub(crate) fn cause(&self) -> Option<(LinkId, String)> {
+        let &Spell { worker, first_at, last_at, excess, .. } =
+            self.spell.as_ref().filter(|spell| self.is_late && spell.has_lasted())?;
+        let length = last_at - first_at;
+        Some((
+            worker,
+            format!("it is slow: commits are late, and have waited for it alone for {excess:.0?} of {length:.0?}"),
+        ))
+    }
+
+    pub(crate) fn end_spell(&mut self) {
+        self.spell = None;
+    }
+
+    /// Notes that the worker with this `name` is the cause, and returns whether another has gone too lately for it to go.
+    pub(crate) fn must_wait(&mut self, now: Duration, name: &str) -> bool {
+        self.on_trial.take_if(|other| other != name);
+        self.on_trial.is_none() && self.evicted_at.is_some_and(|at| now < at + BETWEEN_EVICTIONS)
+    }
+
+    pub(crate) fn evict(&mut self, now: Duration, name: &str) {
+        *self = Self { evicted_at: Some(now), on_trial: Some(name.to_owned()), ..Self::default() };
+    }
+}
+
+/// The slowest member, and by how much it has taken longer than the next. What the store would have made any worker wait for the same
+/// requests doesn't count against it, so a store that is slow for all is nobody's fault.
+fn slowest(parts: &[(LinkId, Part)]) -> Option<(LinkId, Duration)> {
+    let mut latencies = Vec::from_iter(parts.iter().map(|(_, part)| part.store_wait.latency));
+    latencies.sort();
+    let usual_latency = latencies[(parts.len() - 1) / 2].mul_f64(LATENCY_SPREAD);
+    let own_time = |Part { time, store_wait, is_retrying, .. }: &Part| {
+        let excused = store_wait.time.mul_f64(usual_latency.div_duration_f64(store_wait.latency).min(1.0));
+        if *is_retrying { Duration::ZERO } else { time.saturating_sub(excused) }
+    };
+    let (slowest, its_part) = parts.iter().max_by_key(|(_, part)| own_time(part))?;
+    let next = parts.iter().filter(|(worker, _)| worker != slowest).map(|(_, part)| own_time(part)).max()?;
+    Some((*slowest, own_time(its_part) - next))
+}
