@@ -52,6 +52,9 @@ A worker goes once commits have been late for 10 s, it alone is the cause, its s
 | a verdict by times within an epoch | One large write with a hot key would fail, and have its worker left out. |
 | counting writers that are held back as lateness | A flood to one key would do the same. |
 
+**A wrong guess:** that each generation could count its late commits afresh. In seed 6000018 the slow worker's epochs held up drops, and were given up every 20 s, so the count never reached three.
+It now lasts until partitions move. The columns *times only* and *the rule* were measured before that change.
+
 ## What is still wrong
 
 - **A slow worker returns to a whole share.** In the second table, the first eviction came after 21 to 27 s, and views caught up. Most of the late time follows the return: views overran their own budgets, or

@@ -24,7 +24,7 @@ use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
-use crate::leader::slowness::Part;
+use crate::leader::slowness::{Part, Timing};
 use crate::leader::stall::Awaited;
 use crate::load::admission::Entrant;
 use crate::load::{DataEpoch, MAX_PERIOD};
@@ -84,8 +84,6 @@ struct Committing {
     /// When each member had run the epoch, and so began its upload.
     ran_at: BTreeMap<WorkerIndex, Duration>,
     uploads: BTreeMap<WorkerIndex, Upload>,
-    /// Whether views were late by the time it was proposed.
-    is_late: bool,
     /// When it was handed to the log. From then on it can't be called off.
     proposed_at: Option<Duration>,
 }
@@ -160,8 +158,8 @@ pub(crate) struct LiveGeneration {
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
-    /// When the barrier of the last proposal was sent, or else the generation started.
-    proposed_barrier_at: Duration,
+    /// When the last proposal's barrier was sent, and when it was made; or else when the generation started.
+    last_proposal: (Duration, Duration),
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
     /// Who has asked for each staging table.
@@ -203,7 +201,7 @@ impl LiveGeneration {
             is_handing_over: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
-            proposed_barrier_at: now,
+            last_proposal: (now, now),
             objects_named: 0,
             loaders: BTreeMap::new(),
             prepared: None,
@@ -262,10 +260,16 @@ impl LiveGeneration {
         }
     }
 
-    /// Whether the commit that has just been proposed is late, and each member's part in it.
-    pub(crate) fn proposal_timing(&self) -> (bool, Vec<(LinkId, Part)>) {
-        let Committing { is_late, contents, .. } = self.committing.as_ref().expect("a proposal");
-        (*is_late, contents.parts.iter().map(|(worker, part)| (self.links[*worker], *part)).collect())
+    /// That of the commit which has just been proposed. It must be called once for each.
+    pub(crate) fn proposal_timing(&mut self, now: Duration) -> Timing {
+        let Committing { barrier_at, contents, trailing, .. } = self.committing.as_ref().expect("a proposal");
+        let (last_barrier_at, last_at) = replace(&mut self.last_proposal, (barrier_at.elapsed, now));
+        Timing {
+            is_late: now - last_barrier_at + contents.backlog > PROMISED_STALENESS
+                || trailing.values().any(|overrun| *overrun == Overrun::Overload),
+            gap: now - last_at,
+            parts: contents.parts.iter().map(|(worker, part)| (self.links[*worker], *part)).collect(),
+        }
     }
 
     /// Whether it is open, and its end would cut short no bulk load and no hold on commits.
@@ -664,9 +668,6 @@ impl LiveGeneration {
             return None;
         }
         committing.proposed_at = Some(now);
-        let staleness = now - replace(&mut self.proposed_barrier_at, committing.barrier_at.elapsed);
-        committing.is_late = staleness + committing.contents.backlog > PROMISED_STALENESS
-            || committing.trailing.values().any(|overrun| *overrun == Overrun::Overload);
         let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
         let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
         committing.contents.object_count = objects_named - replace(&mut self.objects_named, objects_named);
@@ -677,7 +678,7 @@ impl LiveGeneration {
             manifest: upload.manifest,
             failing: upload.failing.clone(),
         };
-        let trailing = Trailing::after(last, its_catalog, take(&mut committing.trailing));
+        let trailing = Trailing::after(last, its_catalog, committing.trailing.clone());
         self.uncommitted.newly_ready.extend(trailing.views().filter(|&view| trailing.was_never_whole(view)));
         let views = committing.catalog.views().map(|(view, _)| view);
         let once_readable = views
@@ -779,7 +780,6 @@ impl LiveGeneration {
                 trailing: BTreeMap::new(),
                 ran_at: BTreeMap::new(),
                 uploads: BTreeMap::new(),
-                is_late: false,
                 proposed_at: None,
             });
             if self.course == Course::Closing {

@@ -448,8 +448,7 @@ impl Leader {
                         let last = (self.commit.as_ref(), &self.catalog);
                         if let Some(proposal) = live.uploaded(now, worker, (upload, store_wait), last) {
                             out.push(proposal);
-                            let (is_late, parts) = live.proposal_timing();
-                            self.slowness.observe(now, is_late, &parts);
+                            self.slowness.observe(live.proposal_timing(now));
                             self.narrow_links.clear();
                             self.judge_slowness(now, out);
                         }
@@ -556,7 +555,9 @@ impl Leader {
         }
         self.attempts += 1;
         let is_failover = !self.handover.is_due() && terms.moves_partitions();
-        self.slowness.end_spell();
+        if terms.moves_partitions() {
+            self.slowness.end_spell();
+        }
         self.narrow_links.clear();
         self.handover.end();
         self.roster.enlist(&links, self.generation);

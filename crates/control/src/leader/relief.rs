@@ -48,7 +48,10 @@ impl Leader {
         let narrow =
             live.is_overdue(now).then(|| self.narrow_links.find(&self.roster.processes(&live.links))).flatten();
         let holds_up_its_epoch = narrow.is_some();
-        let Some((worker, why)) = narrow.or_else(|| self.slowness.cause()) else { return };
+        let Some((worker, why)) = narrow.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))
+        else {
+            return;
+        };
         let (can_end, name) = (live.can_end_unnoticed(), self.roster.nodes[&worker].introduction.name.clone());
         let objection = if self.slowness.must_wait(now, &name) {
             Some("another worker has gone for slowness in the last five minutes, so look for a hot key")

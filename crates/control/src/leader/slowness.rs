@@ -33,28 +33,36 @@ pub(crate) struct Part {
     pub(crate) is_retrying: bool,
 }
 
-/// The late commits of one generation in which the same member was the slowest.
+/// How long a commit has taken, as of its proposal.
+pub(crate) struct Timing {
+    /// Whether views were late by then.
+    pub(crate) is_late: bool,
+    /// The time since the last proposal, or else since the generation started.
+    pub(crate) gap: Duration,
+    pub(crate) parts: Vec<(LinkId, Part)>,
+}
+
+/// Late commits in which the same member was the slowest. It outlasts a generation unless partitions move, as a slow worker's
+/// epochs may be given up.
 struct Spell {
     worker: LinkId,
-    /// When the first and the last of them were proposed, and how many there are.
-    first_at: Duration,
-    last_at: Duration,
     commit_count: u32,
+    /// The gaps of all commits from the first of them to the last, and of those since.
+    length: Duration,
+    on_time_for: Duration,
     /// By how much it has taken longer than the next slowest, in all commits after the first.
     excess: Duration,
 }
 
 impl Spell {
     fn has_lasted(&self) -> bool {
-        self.last_at >= self.first_at + LATE_FOR && self.commit_count >= MIN_LATE_COMMITS
+        self.length >= LATE_FOR && self.commit_count >= MIN_LATE_COMMITS
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Slowness {
     spell: Option<Spell>,
-    /// Whether the last commit was late.
-    is_late: bool,
     /// When a worker last went for slowness.
     evicted_at: Option<Duration>,
     /// Its name, unless another has been the cause since. Its return is a trial, so it may go again.
@@ -62,28 +70,29 @@ pub(crate) struct Slowness {
 }
 
 impl Slowness {
-    /// Takes the members' `parts` in a commit that has just been proposed.
-    pub(crate) fn observe(&mut self, now: Duration, is_late: bool, parts: &[(LinkId, Part)]) {
-        self.is_late = is_late;
-        let Some((worker, excess)) = slowest(parts) else { return };
-        self.spell.take_if(|spell| if is_late { spell.worker != worker } else { now >= spell.last_at + LATE_FOR });
-        if let Some(spell) = self.spell.as_mut().filter(|spell| spell.worker == worker) {
-            spell.excess += excess;
+    /// Takes the timing of a commit that has just been proposed.
+    pub(crate) fn observe(&mut self, Timing { is_late, gap, parts }: Timing) {
+        let Some((worker, excess)) = slowest(&parts) else { return };
+        self.spell.take_if(|spell| if is_late { spell.worker != worker } else { spell.on_time_for + gap >= LATE_FOR });
+        if let Some(spell) = &mut self.spell {
+            spell.excess += if spell.worker == worker { excess } else { Duration::ZERO };
+            spell.on_time_for += gap;
             if is_late {
-                (spell.last_at, spell.commit_count) = (now, spell.commit_count + 1);
+                spell.length += std::mem::take(&mut spell.on_time_for);
+                spell.commit_count += 1;
             }
         }
-        self.spell.take_if(|spell| spell.has_lasted() && spell.excess * CAUSE_PART < spell.last_at - spell.first_at);
+        self.spell.take_if(|spell| spell.has_lasted() && spell.excess * CAUSE_PART < spell.length);
         if is_late && self.spell.is_none() {
-            self.spell = Some(Spell { worker, first_at: now, last_at: now, commit_count: 1, excess: Duration::ZERO });
+            let [length, on_time_for, excess] = [Duration::ZERO; 3];
+            self.spell = Some(Spell { worker, commit_count: 1, length, on_time_for, excess });
         }
     }
 
     /// The member that is the cause of lasting lateness, if one is, and why.
     pub(crate) fn cause(&self) -> Option<(LinkId, String)> {
-        let &Spell { worker, first_at, last_at, excess, .. } =
-            self.spell.as_ref().filter(|spell| self.is_late && spell.has_lasted())?;
-        let length = last_at - first_at;
+        let &Spell { worker, length, excess, .. } =
+            self.spell.as_ref().filter(|spell| spell.has_lasted() && spell.on_time_for.is_zero())?;
         Some((
             worker,
             format!("it is slow: commits are late, and have waited for it alone for {excess:.0?} of {length:.0?}"),

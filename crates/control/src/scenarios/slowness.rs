@@ -73,6 +73,15 @@ fn a_worker_that_makes_commits_late_for_ten_seconds_is_left_out_says_why_and_com
 }
 
 #[test]
+fn a_slow_worker_is_left_out_although_generations_keep_ending() {
+    let mut story = of_three();
+    for _ in 0..3 {
+        story.report("a", Progress::Failed("an epoch was given up".into())).resume().wait(500).lag("c", 1, 6_000);
+    }
+    assert_eq!(story.wait(100).who_is_out(), "c");
+}
+
+#[test]
 fn no_command_fails_as_a_slow_worker_goes() {
     let mut story = of_three();
     story.lag("c", 2, 6_000).lag_while("c", 1, 6_000, |story| _ = story.command(Command::Flush));
