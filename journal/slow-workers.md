@@ -19,7 +19,7 @@ with seeds 6500000, 6500002 and 6500006, and without their storms.
 | all uploads take 1.8 s | 108, 39, 56 | the same | the same | the same | 102, 14, 49 |
 | all links are narrow | 115, 114, 115 | the same | the same | the same | 115, 116, 113 |
 
-*Times only* is the rule below without its part for links. A change to the nodes gives a seed another story, which is why it differs from *neither* in the last two rows.
+*Times only* is the rule below without its parts for links and uploads. A change to the nodes gives a seed another story, which is why it differs from *neither* in the last two rows.
 
 **Work that takes time** (`node/tests/cluster/slow_workers.rs`): six workers at half of capacity, one of which is slow for 180 s. With a *hot key*, whoever owns the first partition is the slow one.
 Each cell has the peak staleness of any view, the seconds for which one was late, and the new generations. No reading shows this kind of slowness.
@@ -40,9 +40,11 @@ A worker goes once commits have been late for 10 s, it alone is the cause, its s
   So a commit also counts as late if views trail for the load.
 - **The reading of links is kept, as it clearly wins.** Without it a narrow link stops the cluster, and nobody can say whose it is. It is also the detector that erred on 120 machines, so it now only names a cause:
   a commit must have waited for 4 s, where it was 1 s, and the limits on second homes and on five minutes apply. It has not run on many machines since.
-- **Readings of pauses and uploads are deleted, at a price.** For one really slow worker they are better than the rule, which by design lets views be late for 10 s, and again at each relapse.
-  [The benchmark](disturbances.md) kept 5 s at half speed by the reading of pauses, and can't be expected to now. What is gained is that neither can evict a worker while the views are on time.
-  The virtual clock shows no pauses from load, so that gain rests on the runs with 120 workers, and was not measured here.
+- **The reading of uploads is kept on the same terms.** It was deleted at first, as times show slow uploads too, if later. But in seed 6000018 each epoch made many uploads in turn, and was given up for a drop
+  before it ended. Hardly any rows were committed for 150 s, and the worker stayed.
+- **The reading of pauses is deleted, at a price.** For one really slow worker it is better than the rule, which by design lets views be late for 10 s, and again at each relapse.
+  [The benchmark](disturbances.md) kept 5 s at half speed by it, and can't be expected to now. A worker that runs for 3 ms in 600 is now left to its probe: a write took 7.7 s instead of 3.6, in one run on a crowded machine.
+  What is gained is that a busy worker isn't taken for a paused one. The virtual clock shows no pauses from load, so that rests on the runs with 120 workers, and was not measured here.
 - **A verdict by times ends the generation with a commit,** so it fails no statement.
 - **The gate** no longer grades charges, nor stops waiting for cold second homes after a minute. It used to forget a worker that had waited 16 minutes for its partitions, which then no longer counted towards the third.
 
@@ -52,12 +54,12 @@ A worker goes once commits have been late for 10 s, it alone is the cause, its s
 | a verdict by times within an epoch | One large write with a hot key would fail, and have its worker left out. |
 | counting writers that are held back as lateness | A flood to one key would do the same. |
 
-**A wrong guess:** that each generation could count its late commits afresh. In seed 6000018 the slow worker's epochs held up drops, and were given up every 20 s, so the count never reached three.
-It now lasts until partitions move. The columns *times only* and *the rule* were measured before that change.
+The count of late commits lasts until partitions move, as a slow worker's epochs may be given up. At first each generation began it afresh, and the columns *times only* and *the rule* are from then.
+The first table was not measured again with the final code.
 
 ## What is still wrong
 
 - **A slow worker returns to a whole share.** In the second table, the first eviction came after 21 to 27 s, and views caught up. Most of the late time follows the return: views overran their own budgets, or
   the writers were held back with no backlog on record. No commit then counts as late.
 - **At a fifth of the speed every view overruns its own budget at once,** and trails. The epochs are then quick, so nobody is the cause. That was so before.
-- A worker that passes its probes and lets no epoch end is never left out, unless its links are the cause.
+- A worker that passes its probes and lets no epoch end is never left out, unless its links or uploads are the cause.

@@ -60,6 +60,8 @@ pub enum ToLeader {
     Probed(Probe, Result<Duration, String>),
     /// The large frames that it has received from each peer since it last said so.
     Received(BTreeMap<Incarnation, Transfer>),
+    /// The age of an upload that a commit waits for, which is overdue though none has failed; and the bytes of all uploads in flight.
+    OverdueUpload(Duration, u64),
     /// A link between it and this process has fallen silent.
     Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
@@ -127,6 +129,8 @@ pub enum Probe {
     Ping,
     /// To store an object of so many bytes, and read it back.
     Object(usize),
+    /// The same, to show how long another worker's uploads should take. Nobody is judged by failing it.
+    Throughput(usize),
     /// To read the commit log.
     Log,
     /// To use the disk of its cache.
@@ -150,7 +154,11 @@ impl Probe {
 
     /// The probe that stands for requests of so many `bytes` to the store. There are few sizes, so that suspicions are shared.
     pub fn object(bytes: u64) -> Self {
-        Self::Object((bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two())
+        Self::Object(Self::object_bytes(bytes))
+    }
+
+    pub(crate) fn object_bytes(bytes: u64) -> usize {
+        (bytes as usize).clamp(Self::MIN_OBJECT_BYTES, Self::MAX_OBJECT_BYTES).next_power_of_two()
     }
 }
 

@@ -20,6 +20,7 @@ mod reachability;
 mod recovery;
 mod relief;
 mod roster;
+mod slow_uploads;
 mod slowness;
 mod stall;
 
@@ -39,9 +40,10 @@ use crate::leader::narrow_links::NarrowLinks;
 use crate::leader::placement::{Placer, is_balanced};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
+use crate::leader::slow_uploads::SlowUploads;
 use crate::leader::slowness::Slowness;
 use crate::leader::stall::{Awaited, Stall, late_members};
-use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
+use crate::message::{FromLeader, Introduction, Probe, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
 /// How often the roster is looked over.
@@ -99,6 +101,7 @@ pub struct Leader {
     placer: Placer,
     slowness: Slowness,
     narrow_links: NarrowLinks,
+    slow_uploads: SlowUploads,
     /// That of the last generation that has ended.
     recovery: Recovery,
     /// As it was last reported.
@@ -150,6 +153,7 @@ impl Leader {
             handover: Handover::default(),
             slowness: Slowness::default(),
             narrow_links: NarrowLinks::default(),
+            slow_uploads: SlowUploads::default(),
             recovery: Recovery::default(),
             pace: Pace::default(),
             rebalance_at: None,
@@ -386,6 +390,7 @@ impl Leader {
     fn lost(&mut self, now: Duration, link: LinkId) {
         self.refused.remove(&link);
         self.roster.remove(link, now);
+        self.slow_uploads.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
         if let Phase::Running(live) = &mut self.phase {
             live.lost(link);
@@ -403,6 +408,11 @@ impl Leader {
             ToLeader::Received(transfers) => {
                 self.narrow_links.received(now, node.introduction.addresses.peer.incarnation, transfers)
             }
+            ToLeader::OverdueUpload(age, bytes) => {
+                let Phase::Running(live) = &self.phase else { return };
+                out.extend(self.slow_uploads.upload_is_overdue(now, link, (age, bytes), &live.links));
+            }
+            ToLeader::Probed(Probe::Throughput(_), outcome) => self.slow_uploads.witnessed(link, outcome.ok(), now),
             ToLeader::Probed(probe, outcome) => self.roster.health.probed(link, probe, outcome, now),
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {

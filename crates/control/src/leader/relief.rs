@@ -45,13 +45,14 @@ impl Leader {
     /// Applies the rule for slow workers.
     pub(super) fn judge_slowness(&mut self, now: Duration, out: &mut Vec<Action>) {
         let Some(live) = self.live().filter(|live| live.goes_on()) else { return };
-        let narrow =
-            live.is_overdue(now).then(|| self.narrow_links.find(&self.roster.processes(&live.links))).flatten();
-        let holds_up_its_epoch = narrow.is_some();
-        let Some((worker, why)) = narrow.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))
-        else {
-            return;
+        let find = || {
+            (self.slow_uploads.find(now, &live.links))
+                .or_else(|| self.narrow_links.find(&self.roster.processes(&live.links)))
         };
+        let blocker = live.is_overdue(now).then(find).flatten();
+        let holds_up_its_epoch = blocker.is_some();
+        let cause = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)));
+        let Some((worker, why)) = cause else { return };
         let (can_end, name) = (live.can_end_unnoticed(), self.roster.nodes[&worker].introduction.name.clone());
         let objection = if self.slowness.must_wait(now, &name) {
             Some("another worker has gone for slowness in the last five minutes, so look for a hot key")
@@ -66,6 +67,7 @@ impl Leader {
             return self.warn(now, worker, (&why, objection), out);
         }
         self.slowness.evict(now, &name);
+        self.slow_uploads.remove(worker);
         self.roster.quarantine(now, worker, Charge::Slowness, why);
         self.handover.end();
         match &mut self.phase {

@@ -5,7 +5,8 @@
 //!
 //! The leader can't tell a slow machine from the owner of a hot key, whose load would only move to a neighbour. So the rule acts only
 //! when the promise is broken already, and its mistakes can't spread. It judges whole commits, so no large write is cut short.
-//! Only a [narrow link](super::narrow_links) is judged within an epoch, once that is overdue. See `journal/slow-workers.md`.
+//! Only [narrow links](super::narrow_links) and [slow uploads](super::slow_uploads), which may let no epoch end, are judged within
+//! one that is overdue. See `journal/slow-workers.md`.
 
 use std::time::Duration;
 

@@ -139,6 +139,21 @@ fn a_second_worker_of_three_is_never_left_out() {
 }
 
 #[test]
+fn an_overdue_upload_counts_only_if_witnesses_store_as_much_far_sooner() {
+    let who_is_out = |story: &mut Story, milliseconds: u64| {
+        story.hang();
+        for elapsed in (0..milliseconds).step_by(300) {
+            story.say("c", ToLeader::OverdueUpload(Duration::from_millis(1_000 + elapsed), 1 << 20)).wait(300);
+        }
+        story.who_is_out()
+    };
+    assert_eq!(who_is_out(&mut of_three(), 3_000), "c");
+    let mut story = of_three();
+    story.probe_takes = |_, probe, _| if matches!(probe, Probe::Throughput(_)) { 4_000 } else { 0 };
+    assert_eq!(who_is_out(&mut story, 9_000), "");
+}
+
+#[test]
 fn a_slow_link_is_blamed_on_the_end_that_has_no_quick_one() {
     let blamed = |others: &[_]| {
         of_three().hang().transfer(&[&[("a", "c", 800, 2_000)], others].concat()).wait(3_000).who_is_out()

@@ -36,6 +36,9 @@ impl Shared {
         if self.is_second_home_cold.load(Ordering::Relaxed) {
             leader.post(&ToLeader::SecondHomeIsCold);
         }
+        if let Some((age, bytes)) = store.bucket().overdue_upload() {
+            leader.post(&ToLeader::OverdueUpload(age, bytes));
+        }
         let received = self.environment.transfers.take();
         if !received.is_empty() {
             leader.post(&ToLeader::Received(received));
@@ -48,7 +51,7 @@ impl Shared {
         let (store, began) = (&self.host.store, Instant::now());
         let outcome = match probe {
             Probe::Ping => store.bucket().ping(timeout).await,
-            Probe::Object(bytes) => {
+            Probe::Object(bytes) | Probe::Throughput(bytes) => {
                 // An object never changes, so each size has a name of its own.
                 let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
                 store.bucket().round_trip(object, bytes, timeout).await

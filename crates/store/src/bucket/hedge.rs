@@ -210,7 +210,8 @@ impl Bucket {
         };
         let signs = [&first.progress, &hedge.progress];
         let is_awaited = matches!(self.priority, Priority::Foreground);
-        let _watched = (self.watch.begin(()), is_awaited.then(|| self.timing.begin()));
+        let urgent = (is_awaited && direction == Direction::Upload).then(|| self.urgent_uploads.begin(()));
+        let _watched = (self.watch.begin(()), is_awaited.then(|| self.timing.begin()), urgent);
         let answer = tokio::select! {
             biased;
             answer = make(&first) => answer,
@@ -225,6 +226,16 @@ impl Bucket {
     /// The times of its real requests, but for those of background work.
     pub fn request_times(&self) -> RequestTimes {
         self.timing.read()
+    }
+
+    /// The age of an upload that keeps a commit waiting, and the bytes of all uploads in flight, if its path may be to blame. It isn't
+    /// for a folder, nor while the store refuses requests.
+    pub fn overdue_upload(&self) -> Option<(Duration, u64)> {
+        let (age, ()) = self.urgent_uploads.overdue()?;
+        let is_refused = self.has_failed_within(age) || self.throttles.0[Direction::Upload as usize].is_on();
+        let classes = self.traffic[Direction::Upload as usize].classes.iter();
+        let bytes = classes.map(|class| class.bytes_in_flight.load(Ordering::Relaxed)).sum();
+        (self.folder.is_none() && !is_refused).then_some((age, bytes))
     }
 
     /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.

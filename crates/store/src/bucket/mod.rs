@@ -113,6 +113,8 @@ pub struct Bucket {
     /// The last read of an object that was throttled or broken off, and when.
     last_failed_read: Arc<Mutex<Option<(Instant, FailedRead)>>>,
     watch: Arc<Watch>,
+    /// The uploads that commits wait for.
+    urgent_uploads: Arc<Watch>,
     timing: Arc<Timing>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
@@ -161,6 +163,7 @@ impl Bucket {
             last_failure: Arc::default(),
             last_failed_read: Arc::default(),
             watch: Arc::default(),
+            urgent_uploads: Arc::default(),
             timing: Arc::default(),
             cluster: Arc::default(),
             term: Arc::default(),

@@ -48,7 +48,7 @@ impl Suspects {
         let is_one_zone = zones.len() == 1 && !zones.contains(&None);
         for name in self.out.intersection(&before).filter(|_| self.out.len() > (total + 1) / 3) {
             let why = &accused[name];
-            let is_only_slow = ["it is slow", "carries only"].iter().any(|words| why.contains(words));
+            let is_only_slow = ["it is slow", "far longer", "carries only"].iter().any(|words| why.contains(words));
             let has_blocked = clock::now() >= last_at + BLOCKAGE || why.contains("commit log");
             assert!(!is_only_slow && (is_one_zone || has_blocked), "over a third are out on suspicion: {:?}", self.out);
         }
