@@ -33,8 +33,7 @@ impl Scenario {
         world.audit().placement.expects_warm_moves = false;
 
         self.work_in_spite_of_slow(straggler);
-        world.heal();
-        self.await_even_shares();
+        self.mend_the_slow();
         Mark::StragglerRelieved.hit();
     }
 
@@ -68,7 +67,13 @@ impl Scenario {
         } else {
             mark.hit_if(self.work_in_spite_of_slow(victim));
         }
-        world.heal();
+        self.mend_the_slow();
+    }
+
+    /// A commit in flight may still be late, and a worker that goes for it has its share until the next.
+    fn mend_the_slow(&mut self) {
+        self.cluster.world.heal();
+        self.work_for(FAILOVER, |_| {});
         self.await_even_shares();
     }
 
