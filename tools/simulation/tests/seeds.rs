@@ -32,9 +32,9 @@ const ONLY_EVOLVING: &[&str] = &[
 /// What only the seeds from 8,000,000 on are.
 const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
 /// What only those from 6,000,000 to 7,000,000 are.
-const ONLY_ZONED: &[&str] = &["SlowWorkerLeftOut", "StragglerRelieved", "ZoneLost"];
+const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
 /// What only those from 6,500,000 to 7,000,000 are.
-const ONLY_FAILING_SLOWLY: &[&str] = &["PausesTolerated", "LeftOutForUploads", "LeftOutForLinks"];
+const ONLY_FAILING_SLOWLY: &[&str] = &["SlowWorkerLeftOut", "PausesTolerated", "LeftOutForUploads", "LeftOutForLinks"];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
 
