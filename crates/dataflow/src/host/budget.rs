@@ -6,7 +6,7 @@
 //! any number of them.
 //!
 //! * **Excess.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
-//!   was given, or beyond twice what it usually takes. It may be half of the timeout, less half of the other views' excess. So costly views get shrinking parts of one
+//!   was given, or beyond twice what it usually takes for them. It may be half of the timeout, less half of the other views' excess. So costly views get shrinking parts of one
 //!   allowance, which is the timeout. That falls to a quarter once the flows have run for twice the timeout by the wall clock, as
 //!   they do on a crowded machine. A view that is joining pays for its backlog out of the same allowance. A join counts its pairs
 //!   before it forms them, so one with far too many is stopped at once.
@@ -15,6 +15,8 @@
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
 //!   their tables would be backpressured meanwhile. But once their time has passed by the wall clock, those that have *turned costly*
 //!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in.
+//! * **Slow machines.** A machine that slows down makes the changes of all views dearer, and that is no view's fault. So the time that
+//!   changes earn, and [`ORDINARY_TIME`], grow with the [slowdown](Accounts::slowdown) that the least affected views show.
 //! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock. The last
 //!   steps of those that join come first, and so get only what the other views' usual time leaves of it.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
@@ -46,6 +48,9 @@ const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
 const BULK_TIME: f64 = 1.5;
 /// The same for all other views. Quotas hold them to a third of it, so only a sudden rise in their cost comes to this.
 const ORDINARY_TIME: f64 = 3.0;
+/// The most times its usual time that a view is excused for a slow machine, or for having more changes than usual. Changes that are
+/// costly for every view look like a slow machine, so this bounds what they can take.
+const MAX_SLOWDOWN: f64 = 5.0;
 /// Working views are checked far more often than this. A longer gap is a pause of the process or an outage, and counts for no more.
 const MAX_GAP: Duration = Duration::from_millis(250);
 /// A flow may form this many pairs, which take about a second, and this many more for each change that it is given.
@@ -105,6 +110,22 @@ struct Accounts {
     reserved: Duration,
     /// How many flows have been stopped for their waits.
     long_waits: u32,
+    /// By what part the limits on time have grown for a slow machine.
+    leeway: f64,
+}
+
+impl Accounts {
+    /// How many times as long as usual the machine takes for a change, by the views other than the `suspect`. Those that have finished
+    /// show it best; any other gives a lower bound. The lowest decile counts, so a few sound views outweigh many that have turned costly.
+    fn slowdown(&self, suspect: RelationId) -> f64 {
+        let among = |must_be_finished: bool| {
+            let others = self.by_view.iter().filter(|(view, it)| **view != suspect && (!must_be_finished || it.unfinished == 0));
+            let mut all = Vec::from_iter(others.filter_map(|(_, account)| account.slowdown()));
+            let decile = all.len().checked_sub(1)? / 10;
+            Some(*all.select_nth_unstable_by(decile, f64::total_cmp).1)
+        };
+        among(true).or_else(|| among(false)).map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN))
+    }
 }
 
 /// What one view has been given and has taken, in all its flows.
@@ -116,6 +137,21 @@ struct ViewUsage {
     time: Duration,
     rows: u64,
     excess: Duration,
+    /// How many of its tasks are running, or have been stopped.
+    unfinished: u32,
+}
+
+impl ViewUsage {
+    /// How many times its usual changes it has been given, if it has a past.
+    fn growth(&self) -> Option<f64> {
+        (self.usual.rows > 0).then(|| self.rows as f64 / self.usual.rows as f64)
+    }
+
+    /// How many times its usual time for each change it has taken. With far fewer changes, its fixed cost would pass for a slowdown.
+    fn slowdown(&self) -> Option<f64> {
+        let growth = self.growth().filter(|&growth| growth >= 0.5 && !self.usual.time.is_zero())?;
+        Some(self.time.div_duration_f64(self.usual.time) / growth)
+    }
 }
 
 /// The changes that a flow is to work on.
@@ -204,7 +240,7 @@ impl EpochBudget {
         };
         let metered = async {
             match meter.run(host, work, overrun).await {
-                Ok((outcome, _)) => outcome.map(Ok),
+                Ok((outcome, _)) => outcome.inspect(|_| self.finish(view)).map(Ok),
                 Err(overrun) => Ok(Err(overrun)),
             }
         };
@@ -217,6 +253,7 @@ impl EpochBudget {
     pub fn charge(&self, view: RelationId, rows: u64, time: Duration) {
         self.give(view, rows);
         self.spend(view, time, Duration::ZERO);
+        self.finish(view);
     }
 
     /// Notes that a flow's surplus has gone from `before` to `now` bytes.
@@ -226,31 +263,50 @@ impl EpochBudget {
         (all > self.max_surplus && now > self.max_surplus / BLAMELESS).then_some(Overrun::Memory)
     }
 
-    /// Notes that a view has been given this many more `rows`.
+    /// Notes that a view has been given a task with this many `rows`.
     fn give(&self, view: RelationId, rows: u64) {
         // A bulk change is too large for a slice to finish it.
         let shared = self.timeout / if self.workload.bulk_readers.contains(&view) { 8 } else { 2 };
         let equal_part = shared * self.threads / (self.workload.views as u32).max(self.threads);
         let usual = self.spending.usual(view);
         let slice = equal_part + usual.time.min(self.timeout / BLAMELESS as u32);
-        self.accounts.lock().by_view.entry(view).or_insert(ViewUsage { slice, usual, ..ViewUsage::default() }).rows +=
-            rows;
+        let by_view = &mut self.accounts.lock().by_view;
+        let account = by_view.entry(view).or_insert(ViewUsage { slice, usual, ..ViewUsage::default() });
+        (account.rows, account.unfinished) = (account.rows + rows, account.unfinished + 1);
+    }
+
+    /// Notes that one of a view's tasks has come to its end.
+    fn finish(&self, view: RelationId) {
+        self.accounts.lock().by_view.entry(view).and_modify(|account| account.unfinished -= 1);
     }
 
     /// Notes that a view has taken this much more processor `time`, in a task that has now run for `task_time`.
     fn spend(&self, view: RelationId, time: Duration, task_time: Duration) -> Option<Overrun> {
         let (now, is_bulk) = (Instant::now(), self.workload.bulk_readers.contains(&view));
-        let Accounts { by_view, excess, totals, elapsed, checked_at, reserved, .. } = &mut *self.accounts.lock();
-        *elapsed += checked_at.map_or(Duration::ZERO, |then| (now - then).min(MAX_GAP));
-        *checked_at = Some(now).max(*checked_at);
-        let (account, total) = (by_view.entry(view).or_default(), &mut totals[usize::from(is_bulk)]);
+        let accounts = &mut *self.accounts.lock();
+        accounts.elapsed += accounts.checked_at.map_or(Duration::ZERO, |then| (now - then).min(MAX_GAP));
+        accounts.checked_at = Some(now).max(accounts.checked_at);
+        accounts.by_view.entry(view).or_default().time += time;
+        accounts.totals[usize::from(is_bulk)] += time;
+        self.judge(accounts, view, task_time, now)?;
+        // A view may take twice its usual time anyway, and as much more as the machine takes.
+        accounts.leeway = (accounts.slowdown(view) - 1.0) / 2.0;
+        self.judge(accounts, view, task_time, now)
+    }
+
+    /// Brings a view's excess up to date, and says why it is to be stopped, if it is.
+    fn judge(&self, accounts: &mut Accounts, view: RelationId, task_time: Duration, now: Instant) -> Option<Overrun> {
+        let Accounts { by_view, excess, totals, elapsed, reserved, leeway, .. } = accounts;
+        let is_bulk = self.workload.bulk_readers.contains(&view);
+        let (account, total) = (by_view.entry(view).or_default(), &totals[usize::from(is_bulk)]);
+        let stretch = if is_bulk { 1.0 } else { 1.0 + *leeway };
         // One runaway view, which has the whole timeout before anything is stopped, must leave some for the others.
         let counted = |account: &ViewUsage| account.excess.min(self.timeout / 2);
         let of_others = *excess - counted(account);
-        (account.time, *total) = (account.time + time, *total + time);
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
         let is_on_trial = self.workload.trial.views.contains(&view);
-        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * account.usual.time).min(self.timeout)) };
+        let usual = account.usual.time.mul_f64(account.growth().map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN)));
+        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * usual).min(self.timeout)).mul_f64(stretch) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
         let misses_deadline = self.workload.puts_took + *elapsed + *reserved > self.workload.trial.deadline;
@@ -266,8 +322,8 @@ impl EpochBudget {
         let max_total = self.timeout.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
         let is_late = *elapsed + self.workload.puts_took > max_total;
-        let is_at_fault = if is_bulk { taken > max_total / 2 } else { self.has_turned_costly(account) };
-        let is_spent = taken > max_total || is_late && is_at_fault;
+        let is_at_fault = if is_bulk { taken > max_total / 2 } else { self.has_turned_costly(account, stretch) };
+        let is_spent = taken > max_total.mul_f64(stretch) || is_late && is_at_fault;
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
@@ -275,10 +331,10 @@ impl EpochBudget {
         }
     }
 
-    /// Whether a view has taken over twice its usual time for each change. One without a past has an equal part of
+    /// Whether a view has taken over twice its usual time for each change, times the machine's `stretch`. One without a past has an equal part of
     /// [`ORDINARY_TIME`], and at most what the quotas allow for all.
-    fn has_turned_costly(&self, &ViewUsage { usual, rows, time, .. }: &ViewUsage) -> bool {
-        time > match usual.rows {
+    fn has_turned_costly(&self, &ViewUsage { usual, rows, time, .. }: &ViewUsage, stretch: f64) -> bool {
+        time.div_f64(stretch) > match usual.rows {
             0 => (self.timeout * self.threads).mul_f64((ORDINARY_TIME / self.workload.views as f64).min(1.0)),
             usual_rows => usual.time.mul_f64(2.0 * (rows as f64 / usual_rows as f64).max(1.0)),
         }
@@ -327,6 +383,7 @@ mod tests {
                 return Some(overrun);
             }
         }
+        budget.finish(RelationId(view));
         None
     }
 
@@ -380,6 +437,27 @@ mod tests {
         for view in 0..20 {
             assert_eq!(run(&budget, view, rows, SECOND / 10, 2).await, None);
         }
+    }
+
+    /// How many of ten views are stopped that usually take 0.1 s for 100 rows, and now take so many `tenths` for so many `rows`.
+    async fn stopped_of_ten(budget: &EpochBudget, rows: u64, tenths: u32) -> usize {
+        let mut stopped = 0;
+        for view in 0..10 {
+            budget.spending.set_usual(RelationId(view), 100, SECOND / 10);
+            stopped += usize::from(run(budget, view, rows, SECOND / 10 * tenths, 1).await.is_some());
+        }
+        stopped
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn views_that_all_take_longer_are_stopped_only_if_another_shows_that_the_machine_is_not_to_blame() {
+        assert_eq!(stopped_of_ten(&budget(10, 100), 100, 5).await, 0);
+        assert_eq!(stopped_of_ten(&budget(10, 290), 290, 2).await, 0);
+        assert_eq!(stopped_of_ten(&budget(10, 100), 100, 50).await, 10, "no machine is so slow");
+        let budget = budget(11, 100);
+        budget.spending.set_usual(RelationId(10), 100, SECOND / 100);
+        run(&budget, 10, 100, SECOND / 100, 1).await;
+        assert!(stopped_of_ten(&budget, 100, 5).await >= 7);
     }
 
     #[tokio::test(start_paused = true)]
