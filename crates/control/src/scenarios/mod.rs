@@ -454,6 +454,7 @@ impl Story {
                 held: Vec::new(),
                 changelog_segments: Vec::new(),
                 next_sequence: 0,
+                took: Default::default(),
             };
             let store_wait = self.store_waits.get(self.names[link.0 as usize]).copied().unwrap_or_default();
             news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, store_wait))));
