@@ -41,7 +41,7 @@ def assert_exact(cluster, *views):
 # With no new view
 
 
-@known_issue("near its capacity a cluster has no reserve: views are late or shed, and may not return", strict=False)
+@known_issue("near its capacity a cluster has no reserve: views are late, and may not catch up", strict=False)
 def test_a_heavy_load_alone_keeps_the_five_seconds():
     """It comes first, as it takes four minutes, and about 10 GB each of memory and of disk. It fails if it takes five."""
     flags = "--workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --scenario heavy-load-control --seconds 130"

@@ -1,19 +1,17 @@
-"""When a steady load no longer fits, the youngest views trail and the oldest stay fresh."""
+"""Under overload, writers are held back and new views are refused. A view lags alone only beyond a budget."""
 
-import os
 import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import known_issue, outcome, shows_bug, until
+from harness import outcome, until
 from harness.loads import USUAL, hashed, slowed, stream_steadily
 from harness.staleness import PROMISE_S
 
 pytestmark = pytest.mark.timed
 
-#: Oldest first.
 VIEWS = [f"v{view}" for view in range(10)]
 
 
@@ -21,8 +19,18 @@ def query(view):
     return f"SELECT count(*) AS n, max(at) AS at FROM events WHERE {hashed(6, f'(n + {view[1:]})::text')} < '8'"
 
 
+def stream(cluster, table, rows, stopped=None, **options):
+    """Sends so many rows ten times a second. Each has the time at which it was due."""
+    began = time.monotonic()
+
+    def batch_at(offset):
+        return pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows})
+
+    stream_steadily(cluster, table, batch_at, 10, stopped, **options)
+
+
 def loaded(launch, load, stopped=None):
-    """A cluster whose views take about this share of its one thread. Each row has the time at which it was due."""
+    """A cluster whose views take about this share of its one thread."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     cluster.sql(
         "CREATE TABLE events (n bigint, at float8)",
@@ -30,106 +38,107 @@ def loaded(launch, load, stopped=None):
     )
     cluster.sql(*["INSERT INTO events SELECT n, 0 FROM generate_series(1, 10000) AS numbers (n)"] * 10)
     rows = int(load / 10 * 100_000 / cluster.value("SELECT sum(cpu_seconds) FROM seamline.views"))
-    began = time.monotonic()
-    stream_steadily(
-        cluster,
-        "events",
-        lambda offset: pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows}),
-        10,
-        stopped,
-    )
+    stream(cluster, "events", rows, stopped)
     time.sleep(12)
     return cluster
 
 
+def throttled(cluster):
+    return dict(cluster.sql("SELECT name, throttled_by FROM seamline.views WHERE throttled_by IS NOT NULL"))
+
+
 def trailing(cluster):
-    return dict(cluster.sql("SELECT name, throttled_by FROM seamline.views WHERE trailing ORDER BY name"))
+    return {name for [name] in cluster.sql("SELECT name FROM seamline.views WHERE trailing")}
 
 
 def staleness_s(cluster, view):
     return time.monotonic() - cluster.value(f"SELECT at FROM {view}")
 
 
-def test_the_youngest_views_trail_on_a_slow_worker_and_are_exact_once_they_are_back(launch):
-    cluster = loaded(launch, 0.4)
-    with slowed(cluster.workers[0], 0.2):
-        shed = until(lambda: trailing(cluster), "some views trail")
-        assert shed == dict.fromkeys(VIEWS[-len(shed) :], "older views") and VIEWS[0] not in shed
-        until(lambda: staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
-    until(lambda: not trailing(cluster), "all views are back")
+def watch(cluster, seconds, fresh=(), may_trail=()):
+    """For so long, the `fresh` views keep the five seconds, and no view trails unless it may."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        assert trailing(cluster) <= set(may_trail)
+        assert not {view: stale_s for view in fresh if (stale_s := staleness_s(cluster, view)) > PROMISE_S}
+        time.sleep(0.1)
+
+
+def assert_exact(cluster):
     for view in VIEWS[0], VIEWS[-1]:
         assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
 
 
-def test_a_load_that_never_fitted_sheds_the_youngest_views_and_has_a_new_one_refused_at_once(launch):
+def add_a_bystander(cluster):
+    """`young` is the youngest view, and costs next to nothing. It reads another table."""
+    cluster.sql(
+        "CREATE TABLE other (n bigint, at float8)", "CREATE MATERIALIZED VIEW young AS SELECT max(at) AS at FROM other"
+    )
+    stream(cluster, "other", 10)
+    until(lambda: cluster.value("SELECT at FROM young"), "it has rows")
+
+
+def batch_rows(cluster):
+    return cluster.value("SELECT max(n) FROM events WHERE at > 0") + 1
+
+
+def test_a_slow_worker_holds_back_its_writers_and_its_views_stay_readable_and_catch_up(launch):
+    cluster = loaded(launch, 0.4)
+    with slowed(cluster.workers[0], 0.2):
+        watch(cluster, 20)
+        until(lambda: throttled(cluster) == dict.fromkeys(VIEWS, "overload"), "the status says why they are late")
+        assert staleness_s(cluster, VIEWS[0]) > PROMISE_S
+    until(lambda: not throttled(cluster) and staleness_s(cluster, VIEWS[-1]) < PROMISE_S, "all views are fresh")
+    watch(cluster, 3, fresh=VIEWS)
+    assert_exact(cluster)
+
+
+def test_a_load_that_never_fitted_is_held_back_and_has_a_new_view_refused_at_once(launch):
     cluster = loaded(launch, 1.5, stopped := threading.Event())
-    until(lambda: trailing(cluster) and staleness_s(cluster, VIEWS[0]) < PROMISE_S, "the oldest view is fresh")
-    time.sleep(20)
-    shed = trailing(cluster)
-    assert VIEWS[-1] in shed and VIEWS[0] not in shed
-    assert cluster.value("SELECT max(staleness_seconds) FROM seamline.views") > PROMISE_S
+    watch(cluster, 20)
+    assert throttled(cluster) == dict.fromkeys(VIEWS, "overload")
     with cluster.connect() as connection:
         connection.execute("SET statement_timeout = '30s'")
         assert outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}").sqlstate == "53000"
         connection.execute("CREATE TABLE tiny (n int); INSERT INTO tiny SELECT generate_series(1, 1000)")
         connection.execute("CREATE MATERIALIZED VIEW small AS SELECT n % 10, count(*) FROM tiny GROUP BY 1")
     stopped.set()
-    until(lambda: not trailing(cluster), "all views are back")
-    assert cluster.sql(f"SELECT * FROM {VIEWS[-1]} EXCEPT {query(VIEWS[-1])}") == []
+    until(lambda: not throttled(cluster), "the overload is over")
+    assert_exact(cluster)
 
 
-def burst_beside_a_young_view(launch, is_sole_producer):
-    """A cluster whose `events` have just begun to bring 1.5 times its capacity. `young` reads another table."""
+@pytest.mark.parametrize("is_sole_producer", [True, False])
+def test_a_stream_that_does_not_fit_holds_back_neither_another_table_nor_a_steady_producer(launch, is_sole_producer):
     cluster = loaded(launch, 0.2, stopped := threading.Event())
-    rows = cluster.value("SELECT max(n) FROM events WHERE at > 0") + 1
-    cluster.sql(
-        "CREATE TABLE other (n bigint, at float8)",
-        f"CREATE MATERIALIZED VIEW young AS {query('v0').replace('events', 'other')}",
-    )
-
-    def batch_at(offset):
-        return pa.record_batch({"n": range(5 * rows), "at": [float(offset)] * 5 * rows})
-
-    stream_steadily(cluster, "other", batch_at, 10)
+    add_a_bystander(cluster)
     if is_sole_producer:
         stopped.set()
     time.sleep(6)
-    stream_steadily(cluster, "events", batch_at, 15, producer="burst")
-    return cluster
+    rows = 8 * batch_rows(cluster)
+    stream_steadily(
+        cluster, "events", lambda _: pa.record_batch({"n": range(rows), "at": [0.0] * rows}), 10, producer="burst"
+    )
+    watch(cluster, 30, fresh=["young"] if is_sole_producer else ["young", VIEWS[0], VIEWS[-1]])
+    assert throttled(cluster) == dict.fromkeys(VIEWS, "overload")
 
 
-def test_a_load_that_never_fitted_sheds_no_view_of_another_table(launch):
-    cluster = burst_beside_a_young_view(launch, is_sole_producer=True)
-    assert "young" not in until(lambda: trailing(cluster), "some views trail")
+@pytest.mark.parametrize("team", [VIEWS[:6], VIEWS[4:]], ids=["older", "younger"])
+def test_a_teams_views_at_twice_their_limit_lag_and_nobody_elses_do(launch, team):
+    cluster = loaded(launch, 0.5)
+    others = [view for view in VIEWS if view not in team]
 
+    def cores_of_the_team(seconds, may_trail):
+        spent = f"SELECT sum(cpu_seconds) FROM seamline.views WHERE name IN {tuple(team)}"
+        began, before = time.monotonic(), cluster.value(spent)
+        watch(cluster, seconds, fresh=others, may_trail=may_trail)
+        return (cluster.value(spent) - before) / (time.monotonic() - began)
 
-@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS")
-@known_issue("a new producer's overload can take over 30 s to count as standing", strict=False)
-def test_views_are_shed_for_a_second_producer_that_overloads_their_table(launch):
-    cluster = burst_beside_a_young_view(launch, is_sole_producer=False)
-    time.sleep(30)
-    shed = trailing(cluster)
-    with shows_bug():
-        assert shed
-
-
-# LONG_DRILLS shows a known issue here. Off because it takes two minutes. Turn it on after a change to load shedding.
-# See journal/shedding.md.
-@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes minutes: set LONG_DRILLS")
-@known_issue("the oldest views can be late as a slowdown begins, and the youngest slow to return", strict=False)
-def test_the_oldest_views_keep_the_five_seconds_at_half_speed(launch):
-    cluster, samples = loaded(launch, 0.7), []
-    with slowed(cluster.workers[0], 0.5):
-        end = time.monotonic() + 60
-        while time.monotonic() < end:
-            samples.append(staleness_s(cluster, VIEWS[0]))
-            time.sleep(0.1)
-        shed = list(trailing(cluster))
+    cluster.sql("CREATE ROLE team", *(f"ALTER MATERIALIZED VIEW {view} OWNER TO team" for view in team))
+    limit = cores_of_the_team(8, ()) / 2
+    cluster.sql(f"ALTER ROLE team SET view_cpu_limit = {limit:.3f}")
+    until(lambda: trailing(cluster), "some of its views trail")
+    assert cores_of_the_team(20, team) < 1.3 * limit
+    assert set(throttled(cluster).values()) == {"its owner's view_cpu_limit"}
+    cluster.sql("ALTER ROLE team RESET view_cpu_limit")
     until(lambda: not trailing(cluster), "all views are back")
-    back_s, late = time.monotonic() - end, sum(sample > PROMISE_S for sample in samples) / len(samples)
-    print(f"the oldest was up to {max(samples):.1f} s stale, and late {late:.0%} of the time")
-    print(f"{shed} were back after {back_s:.0f} s")
-    for view in VIEWS[0], VIEWS[-1]:
-        assert cluster.sql(f"SELECT * FROM {view} EXCEPT {query(view)}") == []
-    with shows_bug():
-        assert max(samples) <= PROMISE_S and back_s <= 60
+    assert_exact(cluster)

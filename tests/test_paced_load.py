@@ -1,25 +1,17 @@
 """A finite load holds back only its own writer, at whatever pace it is sent."""
 
 import json
-import os
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import Stream, in_background, known_issue, shows_bug, until
+from harness import Stream, in_background, until
 from harness.loads import USUAL, hashed
-
-LONG = [
-    pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes a minute: set LONG_DRILLS"),
-    known_issue(
-        "a finite load that is paced at twice the capacity for over 12 s makes its table's views trail", strict=False
-    ),
-]
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize(("batches", "apart_s"), [(100, 0), (100, 0.1), pytest.param(300, 0.1, marks=LONG)])
+@pytest.mark.parametrize(("batches", "apart_s"), [(100, 0), (100, 0.1), (200, 0.1)])
 def test_a_finite_load_makes_no_view_trail(launch, batches, apart_s):
     cluster = launch(**USUAL | {"workers": 1, "threads": 1})
     views = [f"v{i} AS SELECT count(*) FROM events WHERE {hashed(6, f'(n + {i})::text')} < '8'" for i in range(10)]
@@ -40,5 +32,4 @@ def test_a_finite_load_makes_no_view_trail(launch, batches, apart_s):
 
     in_background(send)
     until(is_loaded, "all is loaded")
-    with shows_bug():
-        assert not trailed
+    assert not trailed

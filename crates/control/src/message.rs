@@ -58,6 +58,8 @@ pub enum ToLeader {
     Suspicions(Vec<Suspicion>),
     /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
     Probed(Probe, Result<Duration, String>),
+    /// The processor time that its process has lately got, as a share of what its tasks have asked for.
+    Speed(f64),
     /// The large frames that it has received from each peer since it last said so.
     Received(BTreeMap<Incarnation, Transfer>),
     /// The age of an upload that a commit waits for, which is overdue though none has failed; and the bytes of all uploads in flight.

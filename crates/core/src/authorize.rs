@@ -2,7 +2,7 @@
 
 use crate::access::{AccessChange, Named, Principal, Privileges, Role, RoleName, Securable};
 use crate::catalog::name::{is_temporary, split};
-use crate::catalog::{Column, ColumnChange, Noun, Relation};
+use crate::catalog::{Column, ColumnChange, Noun, Relation, VIEW_CPU_LIMIT};
 use crate::command::Command;
 use crate::rights::{Need, Rights, denied};
 use crate::user::UserChange;
@@ -140,6 +140,9 @@ impl Rights<'_> {
                     true => self.require_privileges(&Securable::Database, Privileges::CREATE),
                     false => Ok(()),
                 }
+            }
+            AccessChange::Setting { name: Some(name), .. } if name == VIEW_CPU_LIMIT => {
+                self.require(&Need::Role(Role::Admin))
             }
             AccessChange::Setting { role, .. } if self.resolve(role)? == self.principal => Ok(()),
             AccessChange::Setting { .. } => self.require(&Need::Role(Role::Admin)),

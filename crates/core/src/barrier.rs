@@ -37,7 +37,8 @@ pub struct Barrier {
     pub definitions: Vec<Definition>,
     /// The trailing views that have caught up, and are to be tried in this epoch.
     pub rejoining: Vec<RelationId>,
-    /// The views that are to trail from this epoch on: new ones that have failed their trial.
+    /// The views that are to trail from this epoch on: new ones that have failed their trial, and those that are
+    /// [over their owners' limits](Allowance::over_limit).
     pub shed: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
@@ -55,6 +56,8 @@ pub struct Allowance {
     pub stops_new_views: bool,
     /// Whether some writers have been held back for longer than the promised staleness.
     pub is_overloaded: bool,
+    /// The views that take no steps, as their owners' views have had all that `view_cpu_limit` allows for now.
+    pub over_limit: BTreeSet<RelationId>,
     /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
     pub holds_large_merges: bool,
     /// Whether second homes that are cold stay so, as the cluster has no time to fill them. Those that are warm keep up.
@@ -93,6 +96,7 @@ impl Default for Allowance {
             starts_steps: true,
             stops_new_views: false,
             is_overloaded: false,
+            over_limit: BTreeSet::new(),
             holds_large_merges: false,
             holds_second_homes: false,
             trial: Trial::default(),
@@ -137,6 +141,8 @@ pub struct EpochReport {
     pub backlog: Duration,
     /// Each view's part of the time that the flows took by the wall clock; nothing, if the epoch was short and no trial.
     pub view_times: Vec<(RelationId, Duration)>,
+    /// The processor time that each [limited view](crate::Catalog::limited_views) has taken since the last report, if any.
+    pub upkeep_times: Vec<(RelationId, Duration)>,
     /// How long the last steps of the views that joined took, which no later epoch repeats.
     pub joining_time: Duration,
     /// What its [steady clock](crate::clock::SteadyClock) says.
@@ -199,6 +205,8 @@ pub enum Overrun {
     BulkChange,
     /// It is new, and the cluster has had no room for it. Up to format 31, that could also befall a view that had been readable.
     Overload,
+    /// Its owner's views have taken more than `view_cpu_limit` allows, and it is among the costliest.
+    OwnerLimit,
 }
 
 impl Overrun {
@@ -212,6 +220,7 @@ impl Overrun {
             Self::Upstream => "upstream",
             Self::BulkChange => "a bulk change upstream",
             Self::Overload => "older views",
+            Self::OwnerLimit => "its owner's view_cpu_limit",
         }
     }
 }

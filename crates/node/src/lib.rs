@@ -36,6 +36,8 @@ pub struct Environment {
     pub clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     /// Reads how long this node's machine has been up, if that is known.
     pub machine_uptime: fn() -> Option<MachineUptime>,
+    /// Reads the processor time of all threads of this node, if it has a process to itself.
+    pub process_time: Option<fn() -> std::time::Duration>,
     /// Moves bytes, heartbeats and barriers. If queries or dataflows ran here too, a busy node would seem dead.
     pub runtime: Handle,
     /// Names the nodes that may fail together with this one, such as those of a rack or an availability zone.

@@ -87,6 +87,7 @@ impl Rig {
                 log: log.clone(),
                 clock: Arc::new(SystemTime::now),
                 machine_uptime: || None,
+                process_time: None,
                 runtime: runtime.clone(),
                 zone: None,
                 secret: Vec::new(),

@@ -18,6 +18,7 @@ use self::space::FreeSpace;
 use crate::catalog::{indexes, seeds};
 use crate::load::admission::{Admission, Entrant};
 use crate::load::headway::Headway;
+use crate::load::owners::Owners;
 use crate::load::waits::{self, Obstacle, Wait};
 use crate::load::{DataEpoch, Load};
 
@@ -145,6 +146,7 @@ pub(crate) struct Builds {
     free_space: FreeSpace,
     pub(crate) load: Load,
     pub(crate) admission: Admission,
+    pub(crate) owners: Owners,
     /// The view without a rate limit whose scan has last moved on, and when.
     last_scan: Option<(RelationId, Duration)>,
 }
@@ -209,6 +211,8 @@ impl Builds {
         let stored_bytes = by_view.values().flatten().map(|part| part.stored_bytes).sum();
         let store_free_bytes = store_free_bytes.map(|free| self.free_space.observe(conditions.now, free, stored_bytes));
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
+        let times = (conditions.elapsed, conditions.data_epoch.map(|epoch| epoch.period));
+        steps.shed.extend(self.owners.observe(times, reports, (catalog, trailing)));
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
         let mut refusals = Vec::new();
         for (id, parts) in by_view {
@@ -256,6 +260,7 @@ impl Builds {
                 && catalog.with_all_upstream(id).into_iter().any(|table| catalog.shares_its_slot(table));
             let is_excused = match obstacle {
                 _ if is_flooded && !is_new => true,
+                _ if parts[0].overrun == Some(Overrun::OwnerLimit) || self.owners.over_limit.contains(&id) => true,
                 // It fails with its upstream, if at all, and then comes back with it.
                 _ if !is_new => build.is_rebuild || awaits_upstream || was_shed || self.load.is_full(),
                 None => !is_ready,

@@ -113,7 +113,7 @@ pub(super) fn change(catalog: &Catalog, rights: &Rights, change: AccessChange) -
             given(owned_by(catalog, &rights.resolve(&from)?)?, rights.resolve(&to)?)
         }
         AccessChange::DropOwned { role, cascade } => drop_owned(catalog, rights, &rights.resolve(&role)?, cascade),
-        AccessChange::Setting { role, name, value } => roles::set(catalog, rights.resolve(&role)?, name, value),
+        AccessChange::Setting { role, name, value } => roles::set(catalog, rights, &role, name, value),
     }
 }
 

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use seamline_core::access::{Principal, Role, RoleName, Securable};
-use seamline_core::catalog::Definition;
 use seamline_core::catalog::name::{is_temporary, split};
+use seamline_core::catalog::{Definition, VIEW_CPU_LIMIT, parse_cpu_limit};
 use seamline_core::cluster::Outcome;
 use seamline_core::rights::Rights;
 use seamline_core::user::{User, UserChange};
@@ -135,8 +135,18 @@ pub(super) fn change_membership(
     keeping_an_admin(catalog, (vec![Definition::SetUser(member.name().into(), Some(user))], Outcome::default()))
 }
 
-/// Sets or resets one of a role's settings, or without a `name` resets all.
-pub(super) fn set(catalog: &Catalog, role: Principal, name: Option<String>, value: Option<String>) -> Result<Decision> {
+/// Sets or resets one of a role's settings, or without a `name` resets all that the asker's `rights` allow.
+pub(super) fn set(
+    catalog: &Catalog,
+    rights: &Rights,
+    role: &RoleName,
+    name: Option<String>,
+    value: Option<String>,
+) -> Result<Decision> {
+    let role = rights.resolve(role)?;
+    if let (Some(VIEW_CPU_LIMIT), Some(value)) = (name.as_deref(), &value) {
+        parse_cpu_limit(value)?;
+    }
     // Settings are not inherited, and only an open cluster's clients log in as a built-in role.
     if let Principal::BuiltIn(own) = role
         && !(own == Role::Admin && catalog.is_open())
@@ -144,7 +154,8 @@ pub(super) fn set(catalog: &Catalog, role: Principal, name: Option<String>, valu
         return Err(built_in(own.name()));
     }
     let mut settings = catalog.settings().get(&role).cloned().unwrap_or_default();
-    settings.retain(|other, _| name.as_ref().is_some_and(|name| name != other));
+    settings
+        .retain(|other, _| name.as_ref().map_or(other == VIEW_CPU_LIMIT && !rights.is_admin(), |name| name != other));
     settings.extend(name.zip(value));
     Ok((vec![Definition::SetSettings(role, settings)], Outcome::default()))
 }

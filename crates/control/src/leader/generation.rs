@@ -151,10 +151,14 @@ pub(crate) struct LiveGeneration {
     /// Whether the cluster was full then, and whether it was overloaded.
     is_full: bool,
     is_overloaded: bool,
+    /// See [`Allowance::over_limit`].
+    over_limit: BTreeSet<RelationId>,
     /// Whether its barriers pause merges, for a handover.
     pauses_merges: bool,
     /// Whether a handover is under way. The next generation will name other second homes.
     pub(crate) is_handing_over: bool,
+    /// Whether a slow worker stays only because second homes are cold. The others have the time to fill them, as they wait for it.
+    pub(crate) awaits_second_homes: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
@@ -197,8 +201,10 @@ impl LiveGeneration {
             congested: false,
             is_full: false,
             is_overloaded: false,
+            over_limit: BTreeSet::new(),
             pauses_merges: false,
             is_handing_over: false,
+            awaits_second_homes: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
             last_proposal: (now, now),
@@ -262,11 +268,10 @@ impl LiveGeneration {
 
     /// That of the commit which has just been proposed. It must be called once for each.
     pub(crate) fn proposal_timing(&mut self, now: Duration) -> Timing {
-        let Committing { barrier_at, contents, trailing, .. } = self.committing.as_ref().expect("a proposal");
+        let Committing { barrier_at, contents, .. } = self.committing.as_ref().expect("a proposal");
         let (last_barrier_at, last_at) = replace(&mut self.last_proposal, (barrier_at.elapsed, now));
         Timing {
-            is_late: now - last_barrier_at + contents.backlog > PROMISED_STALENESS
-                || trailing.values().any(|overrun| *overrun == Overrun::Overload),
+            is_late: now - last_barrier_at + contents.backlog > PROMISED_STALENESS,
             gap: now - last_at,
             parts: contents.parts.iter().map(|(worker, part)| (self.links[*worker], *part)).collect(),
         }
@@ -634,6 +639,7 @@ impl LiveGeneration {
             builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
         (self.trial, self.is_full) = (builds.admission.trial(), builds.load.is_full());
         self.is_overloaded = builds.load.overloaded_for().is_some();
+        self.over_limit = builds.owners.over_limit.clone();
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
@@ -678,7 +684,7 @@ impl LiveGeneration {
             manifest: upload.manifest,
             failing: upload.failing.clone(),
         };
-        let trailing = Trailing::after(last, its_catalog, committing.trailing.clone());
+        let trailing = Trailing::after(last, its_catalog, take(&mut committing.trailing));
         self.uncommitted.newly_ready.extend(trailing.views().filter(|&view| trailing.was_never_whole(view)));
         let views = committing.catalog.views().map(|(view, _)| view);
         let once_readable = views
@@ -789,11 +795,12 @@ impl LiveGeneration {
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
         let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
-        let has_time = !stops_new_views && self.recovery.is_over(now.elapsed);
+        let has_time = self.awaits_second_homes || !stops_new_views && self.recovery.is_over(now.elapsed);
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
             is_overloaded: self.is_overloaded,
+            over_limit: self.over_limit.clone(),
             holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
             holds_second_homes: self.recovery.is_busy() && (self.is_handing_over || !has_time),
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },

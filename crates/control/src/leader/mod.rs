@@ -23,6 +23,7 @@ mod roster;
 mod slow_uploads;
 mod slowness;
 mod stall;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
@@ -43,6 +44,7 @@ use crate::leader::roster::Roster;
 use crate::leader::slow_uploads::SlowUploads;
 use crate::leader::slowness::Slowness;
 use crate::leader::stall::{Awaited, Stall, late_members};
+use crate::leader::starvation::Starvation;
 use crate::message::{FromLeader, Introduction, Probe, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
@@ -102,6 +104,7 @@ pub struct Leader {
     slowness: Slowness,
     narrow_links: NarrowLinks,
     slow_uploads: SlowUploads,
+    starvation: Starvation,
     /// That of the last generation that has ended.
     recovery: Recovery,
     /// As it was last reported.
@@ -154,6 +157,7 @@ impl Leader {
             slowness: Slowness::default(),
             narrow_links: NarrowLinks::default(),
             slow_uploads: SlowUploads::default(),
+            starvation: Starvation::default(),
             recovery: Recovery::default(),
             pace: Pace::default(),
             rebalance_at: None,
@@ -391,6 +395,7 @@ impl Leader {
         self.refused.remove(&link);
         self.roster.remove(link, now);
         self.slow_uploads.remove(link);
+        self.starvation.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
         if let Phase::Running(live) = &mut self.phase {
             live.lost(link);
@@ -405,6 +410,7 @@ impl Leader {
             ToLeader::Time(_) => {}
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Suspicions(suspicions) => self.roster.health.suspected(link, suspicions, now),
+            ToLeader::Speed(speed) => self.take_speed(now, link, speed),
             ToLeader::Received(transfers) => {
                 self.narrow_links.received(now, node.introduction.addresses.peer.incarnation, transfers)
             }

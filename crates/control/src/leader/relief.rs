@@ -4,8 +4,21 @@
 use std::time::Duration;
 
 use super::gate::{Charge, Verdict};
+use super::stall::late_members;
+use super::starvation::SEVERELY_STARVED;
 use super::{Leader, Phase};
 use crate::{Action, LinkId};
+
+/// A member that is the cause of long commits.
+struct Finding {
+    worker: LinkId,
+    /// For operators.
+    why: String,
+    /// Whether its load can't be the reason.
+    is_certain: bool,
+    /// Whether the commit under way is to be given up, rather than wait for it.
+    blocks: bool,
+}
 
 impl Leader {
     /// Leaves out the workers that fail probes which others pass, and takes back those whose time is up.
@@ -42,26 +55,53 @@ impl Leader {
         }
     }
 
-    /// Applies the rule for slow workers.
-    pub(super) fn judge_slowness(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let Some(live) = self.live().filter(|live| live.goes_on()) else { return };
+    /// Takes a worker's reading of its speed. One that is left out stays so while it is starved.
+    pub(super) fn take_speed(&mut self, now: Duration, worker: LinkId, speed: f64) {
+        self.starvation.read(now, worker, speed);
+        if self.live().is_some_and(|live| self.starvation.of(now, worker, &live.links).is_some()) {
+            self.roster.gate.prolong(now, &self.roster.nodes[&worker].introduction.name);
+        }
+    }
+
+    /// The member that the rule for slow workers would have left out, if there is one.
+    fn find_slow(&mut self, now: Duration) -> Option<Finding> {
+        let Phase::Running(live) = &self.phase else { return None };
+        if let Some((worker, times, why)) = self.starvation.find(now, &live.links) {
+            let blocks = times >= SEVERELY_STARVED && late_members(live.awaited(), now).contains(&worker);
+            if blocks || live.proposed_at().is_some() && self.slowness.has_awaited(worker) {
+                return Some(Finding { worker, why, is_certain: true, blocks });
+            }
+        }
         let find = || {
             (self.slow_uploads.find(now, &live.links))
                 .or_else(|| self.narrow_links.find(&self.roster.processes(&live.links)))
         };
         let blocker = live.is_overdue(now).then(find).flatten();
-        let holds_up_its_epoch = blocker.is_some();
-        let cause = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)));
-        let Some((worker, why)) = cause else { return };
-        let (can_end, name) = (live.can_end_unnoticed(), self.roster.nodes[&worker].introduction.name.clone());
-        let objection = if self.slowness.must_wait(now, &name) {
+        let blocks = blocker.is_some();
+        let (worker, why) = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))?;
+        Some(Finding { worker, why, is_certain: false, blocks })
+    }
+
+    /// Applies the rule for slow workers.
+    pub(super) fn judge_slowness(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let Some(can_end) = self.live().filter(|live| live.goes_on()).map(|live| live.can_end_unnoticed()) else {
+            return;
+        };
+        let Some(Finding { worker, why, is_certain, blocks }) = self.find_slow(now) else { return };
+        let name = self.roster.nodes[&worker].introduction.name.clone();
+        let objection = if !is_certain && self.slowness.must_wait(now, &name) {
             Some("another worker has gone for slowness in the last five minutes, so look for a hot key")
         } else if !self.roster.census().can_spare(worker) {
             Some("a third of the workers are left out or suspect")
-        } else if !can_end && !holds_up_its_epoch {
+        } else if !can_end && !blocks {
             Some("a bulk load or a change of workers is under way")
+        } else if !self.is_ready_to_lose(now, worker) {
+            if let Phase::Running(live) = &mut self.phase {
+                live.awaits_second_homes = true;
+            }
+            Some("the others aren't ready to take over")
         } else {
-            (!self.is_ready_to_lose(now, worker)).then_some("the others aren't ready to take over")
+            None
         };
         if let Some(objection) = objection {
             return self.warn(now, worker, (&why, objection), out);
@@ -71,8 +111,8 @@ impl Leader {
         self.roster.quarantine(now, worker, Charge::Slowness, why);
         self.handover.end();
         match &mut self.phase {
-            // With one more commit, no statement fails.
-            Phase::Running(live) if !holds_up_its_epoch => live.close(),
+            // Views are late already, and with one more commit no statement fails.
+            Phase::Running(live) if !blocks && !is_certain => live.close(),
             _ => self.fail_over_from(worker),
         }
     }

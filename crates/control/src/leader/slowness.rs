@@ -1,15 +1,16 @@
-//! The one rule for a worker that passes its [probes](super::health), but is so slow that it makes the views late.
+//! The one rule for a worker that passes its [probes](super::health), but is so slow that it endangers the views' freshness.
 //!
-//! > It is left out once commits have been late for ten seconds, if it alone is the cause, its second homes are warm, and no other
-//! > worker has gone for slowness in five minutes. Otherwise the operator is told, and nothing moves.
+//! > A worker is left out only while commits wait for it alone, and only to warm second homes. It goes at once if it is known to be
+//! > slower for the same work. Otherwise it goes once commits have been late for ten seconds, and only one worker in five minutes does.
 //!
-//! The leader can't tell a slow machine from the owner of a hot key, whose load would only move to a neighbour. So the rule acts only
-//! when the promise is broken already, and its mistakes can't spread. It judges whole commits, so no large write is cut short.
-//! Only [narrow links](super::narrow_links) and [slow uploads](super::slow_uploads), which may let no epoch end, are judged within
-//! one that is overdue. See `journal/slow-workers.md`.
+//! [Starvation](super::starvation) shows a slow machine for certain. Times alone can't tell one from the owner of a hot key, whose load
+//! would only move to a neighbour. So they count only when the promise is broken already, and their mistakes can't spread. They are
+//! those of whole commits, so no large write is cut short. [Narrow links](super::narrow_links) and [slow uploads](super::slow_uploads),
+//! which may let no epoch end, are judged within one that is overdue. See `journal/slow-workers.md`.
 
 use std::time::Duration;
 
+use super::stall::NOTABLE_WAIT;
 use crate::LinkId;
 use crate::message::StoreWait;
 
@@ -64,6 +65,8 @@ impl Spell {
 #[derive(Default)]
 pub(crate) struct Slowness {
     spell: Option<Spell>,
+    /// The member that the last commit has waited for alone, if that took long, late or not.
+    awaited: Option<LinkId>,
     /// When a worker last went for slowness.
     evicted_at: Option<Duration>,
     /// Its name, unless another has been the cause since. Its return is a trial, so it may go again.
@@ -73,7 +76,10 @@ pub(crate) struct Slowness {
 impl Slowness {
     /// Takes the timing of a commit that has just been proposed.
     pub(crate) fn observe(&mut self, Timing { is_late, gap, parts }: Timing) {
+        self.awaited = None;
         let Some((worker, excess)) = slowest(&parts) else { return };
+        let time = parts.iter().map(|(_, part)| part.time).max().unwrap_or_default();
+        self.awaited = (time >= NOTABLE_WAIT && excess * CAUSE_PART >= time).then_some(worker);
         self.spell.take_if(|spell| if is_late { spell.worker != worker } else { spell.on_time_for + gap >= LATE_FOR });
         if let Some(spell) = &mut self.spell {
             spell.excess += if spell.worker == worker { excess } else { Duration::ZERO };
@@ -100,8 +106,13 @@ impl Slowness {
         ))
     }
 
+    /// Whether the last commit has waited long for this `member` alone.
+    pub(crate) fn has_awaited(&self, member: LinkId) -> bool {
+        self.awaited == Some(member)
+    }
+
     pub(crate) fn end_spell(&mut self) {
-        self.spell = None;
+        (self.spell, self.awaited) = (None, None);
     }
 
     /// Notes that the worker with this `name` is the cause, and returns whether another has gone too lately for it to go.

@@ -7,7 +7,7 @@ use crate::message::{Probe, Suspicion};
 use crate::{Action, LinkId, PROMISED_STALENESS};
 
 /// A shorter wait is no reason for a stall, as commits may be set to come seldom.
-const NOTABLE_WAIT: Duration = Duration::from_secs(1);
+pub(super) const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 /// The most workers that are named.
 const NAMED: usize = 3;
 

@@ -1,6 +1,7 @@
 //! The cluster's load, and the one rule for too much of it.
 //!
-//! > Under overload, writers are held back, new views are refused, and the status says so. No ready view leaves the epochs.
+//! > Under overload, writers are held back, new views are refused, and the status says so. A ready view leaves the epochs only
+//! > beyond a budget: its own, or [its owner's](owners).
 //!
 //! Workers do the holding back, by their tables' quotas. The leader only measures, and decides on new views: [`admission`] says which
 //! fit, and [`waits`] for how long the others may wait. `docs/freshness.md` argues why that bounds staleness.
@@ -10,6 +11,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod headway;
+pub(crate) mod owners;
 pub(crate) mod waits;
 
 use std::collections::BTreeMap;

@@ -171,3 +171,52 @@ fn a_narrow_link_that_leaves_commits_on_time_has_nobody_left_out() {
     story.hang().transfer(&[("a", "c", 800, 2_000), ("a", "b", 800, 10)]).wait(1_000);
     assert_eq!(starts(story.resume().wait(10_000)), "");
 }
+
+/// Workers report these speeds.
+fn speeds(story: &mut Story, speeds: [f64; 3]) {
+    ["a", "b", "c"].into_iter().zip(speeds).for_each(|(name, speed)| _ = story.say(name, ToLeader::Speed(speed)));
+}
+
+/// Goes on for so many `milliseconds`, while workers report these speeds.
+fn at_speeds(story: &mut Story, milliseconds: u64, of_all: [f64; 3]) -> &mut Story {
+    (0..milliseconds / 500).for_each(|_| speeds(story.wait(500), of_all));
+    story
+}
+
+#[test]
+fn a_worker_at_half_speed_is_left_out_once_its_first_long_commit_is_made_and_until_it_runs_again() {
+    let mut story = of_three();
+    let last = story.commit.as_ref().unwrap().epoch;
+    story.lag_while("c", 1, 1_500, |story| {
+        speeds(story, [1.0, 0.9, 0.5]);
+        assert_eq!(story.who_is_out(), "");
+    });
+    assert!(story.resume().wait(100).commit.as_ref().unwrap().epoch > last);
+    assert!(!story.trace.iter().any(|line| line.ends_with(&format!("from {last}"))), "{:?}", story.trace);
+    assert_eq!(starts(&mut story), "aaabbb");
+    assert_eq!(story.row("c"), "unreachable: it is slow: its process gets no processor for 50% of the time");
+    assert_eq!(starts(at_speeds(&mut story, 60_000, [1.0, 0.9, 0.5])), "");
+    assert_eq!(starts(at_speeds(&mut story, 5_000, [1.0; 3])), "aaccbb");
+}
+
+#[test]
+fn a_worker_that_hardly_runs_is_left_out_within_its_epoch() {
+    assert_eq!(at_speeds(of_three().hang(), 2_500, [1.0, 1.0, 0.2]).who_is_out(), "c");
+}
+
+#[test]
+fn nobody_is_left_out_for_starvation_that_is_harmless_shared_or_single() {
+    assert_eq!(at_speeds(&mut of_three(), 10_000, [1.0, 1.0, 0.2]).who_is_out(), "");
+    assert_eq!(at_speeds(of_three().hang(), 10_000, [1.0, 0.25, 0.2]).who_is_out(), "");
+    let mut story = of_three();
+    at_speeds(story.hang(), 1_500, [1.0; 3]);
+    assert_eq!(at_speeds(&mut story, 1_000, [1.0, 1.0, 0.1]).wait(1_000).who_is_out(), "");
+    let beside_a_hot_key = |story: &mut Story| speeds(story, [1.0, 1.0, 0.5]);
+    assert_eq!(of_three().lag_while("b", 20, 1_500, beside_a_hot_key).who_is_out(), "");
+}
+
+#[test]
+fn a_busy_worker_that_gets_its_processors_stays_while_the_views_are_on_time() {
+    let on_crowded_cores = |story: &mut Story| speeds(story, [0.6, 0.9, 0.7]);
+    assert_eq!(of_three().lag_while("c", 50, 2_000, on_crowded_cores).who_is_out(), "");
+}

@@ -5,6 +5,7 @@
 
 mod access;
 mod alter;
+mod cpu_limits;
 mod evolution;
 mod migrate;
 mod misplanned;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::access::Commented;
 pub use self::alter::ColumnChange;
+pub use self::cpu_limits::{VIEW_CPU_LIMIT, parse_cpu_limit};
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Column, Expiry, Kind, Noun, Relation};

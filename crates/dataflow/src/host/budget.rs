@@ -119,7 +119,8 @@ impl Accounts {
     /// show it best; any other gives a lower bound. The lowest decile counts, so a few sound views outweigh many that have turned costly.
     fn slowdown(&self, suspect: RelationId) -> f64 {
         let among = |must_be_finished: bool| {
-            let others = self.by_view.iter().filter(|(view, it)| **view != suspect && (!must_be_finished || it.unfinished == 0));
+            let others =
+                self.by_view.iter().filter(|(view, it)| **view != suspect && (!must_be_finished || it.unfinished == 0));
             let mut all = Vec::from_iter(others.filter_map(|(_, account)| account.slowdown()));
             let decile = all.len().checked_sub(1)? / 10;
             Some(*all.select_nth_unstable_by(decile, f64::total_cmp).1)
@@ -306,7 +307,8 @@ impl EpochBudget {
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
         let is_on_trial = self.workload.trial.views.contains(&view);
         let usual = account.usual.time.mul_f64(account.growth().map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN)));
-        let earned = if is_on_trial { Duration::MAX } else { earned.max((2 * usual).min(self.timeout)).mul_f64(stretch) };
+        let earned =
+            if is_on_trial { Duration::MAX } else { earned.max((2 * usual).min(self.timeout)).mul_f64(stretch) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
         let misses_deadline = self.workload.puts_took + *elapsed + *reserved > self.workload.trial.deadline;
@@ -334,10 +336,11 @@ impl EpochBudget {
     /// Whether a view has taken over twice its usual time for each change, times the machine's `stretch`. One without a past has an equal part of
     /// [`ORDINARY_TIME`], and at most what the quotas allow for all.
     fn has_turned_costly(&self, &ViewUsage { usual, rows, time, .. }: &ViewUsage, stretch: f64) -> bool {
-        time.div_f64(stretch) > match usual.rows {
-            0 => (self.timeout * self.threads).mul_f64((ORDINARY_TIME / self.workload.views as f64).min(1.0)),
-            usual_rows => usual.time.mul_f64(2.0 * (rows as f64 / usual_rows as f64).max(1.0)),
-        }
+        time.div_f64(stretch)
+            > match usual.rows {
+                0 => (self.timeout * self.threads).mul_f64((ORDINARY_TIME / self.workload.views as f64).min(1.0)),
+                usual_rows => usual.time.mul_f64(2.0 * (rows as f64 / usual_rows as f64).max(1.0)),
+            }
     }
 
     /// Notes how long a flow's scans have `waited` for the bucket by now.

@@ -67,6 +67,11 @@ impl Spending {
         self.0.lock().iter().map(|(&view, it)| (view, aged(it.spent, now - it.at))).collect()
     }
 
+    /// All the processor time that a view has taken.
+    pub(crate) fn total(&self, view: RelationId) -> Duration {
+        self.0.lock().get(&view).map(|account| account.spent.total).unwrap_or_default()
+    }
+
     pub(crate) fn of_flows(&self, view: RelationId) -> BTreeMap<FlowNumber, FlowWork> {
         self.0.lock().get(&view).map(|account| account.flows.clone()).unwrap_or_default()
     }

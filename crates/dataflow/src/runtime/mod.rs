@@ -237,7 +237,7 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
-        report.view_times = view_times;
+        (report.view_times, report.upkeep_times) = (view_times, self.pacing.take_upkeep_times());
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
@@ -388,8 +388,10 @@ impl Dataflow {
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
         self.joining_time = joining_began.elapsed();
         budget.reserve(Duration::ZERO);
+        let cause =
+            |id: &_| if barrier.allowance.over_limit.contains(id) { Overrun::OwnerLimit } else { Overrun::Overload };
         let shed = barrier.shed.iter().filter(|id| self.views.get(id).is_some_and(View::is_in_epoch));
-        let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, Overrun::Overload))));
+        let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, cause(&id)))));
         for (id, output) in outputs.map_err(|(_, error)| error)? {
             match output {
                 Ok(parts) => parts.into_iter().for_each(|(round, it)| carried.entry(round).or_default().extend(it)),

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use seamline_core::{Barrier, Catalog, Overrun, RelationId};
 
-use crate::Host;
 use crate::host::quota::{Demand, Quota, Quotas, Sample};
 use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
+use crate::{Host, Spending};
 
 /// What the readers of a smaller write take is mostly their fixed cost.
 const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
@@ -24,6 +24,9 @@ pub(super) struct Pacing {
     sources: BTreeMap<RelationId, Vec<RelationId>>,
     /// The tables that are never backpressured, as that would hold back the others of their slot. Their readers trail alone.
     in_shared_slots: BTreeSet<RelationId>,
+    spending: Spending,
+    /// Each [limited view](Catalog::limited_views), with its total processor time as of the last report.
+    reported: BTreeMap<RelationId, Duration>,
 }
 
 /// What an epoch took in, and what that took.
@@ -49,7 +52,8 @@ impl Timed<'_> {
 impl Pacing {
     pub fn new(host: &Host, workers: usize) -> Self {
         let quotas = Quotas::new(host.table_costs.clone(), workers, host.threads);
-        Self { quotas, usual_flows_time: Duration::ZERO, sources: BTreeMap::new(), in_shared_slots: BTreeSet::new() }
+        let (usual_flows_time, sources, in_shared_slots, reported) = Default::default();
+        Self { quotas, usual_flows_time, sources, in_shared_slots, spending: host.spending.clone(), reported }
     }
 
     /// Must be called whenever the catalog has changed.
@@ -66,6 +70,17 @@ impl Pacing {
         }
         self.in_shared_slots = readers.keys().copied().filter(|&table| catalog.shares_its_slot(table)).collect();
         self.quotas.set_readers(readers);
+        let reported = |view| self.reported.get(&view).copied().unwrap_or_else(|| self.spending.total(view));
+        self.reported = catalog.limited_views().into_iter().map(|(view, ..)| (view, reported(view))).collect();
+    }
+
+    /// See [`seamline_core::EpochReport::upkeep_times`].
+    pub fn take_upkeep_times(&mut self) -> Vec<(RelationId, Duration)> {
+        let times = self.reported.iter_mut().map(|(&view, reported)| {
+            let total = self.spending.total(view);
+            (view, total.saturating_sub(std::mem::replace(reported, total)))
+        });
+        times.filter(|(_, time)| !time.is_zero()).collect()
     }
 
     pub fn quotas(&self) -> BTreeMap<RelationId, Quota> {

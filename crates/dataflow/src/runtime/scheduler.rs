@@ -142,7 +142,8 @@ impl Scheduler {
         };
         let may_step =
             |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || views[id].build.iter().all(goes_on);
-        let unfinished: Vec<_> = unfinished(views).filter(may_step).collect();
+        let unfinished: Vec<_> =
+            unfinished(views).filter(|id| may_step(id) && !self.allowance.over_limit.contains(id)).collect();
         if !self.allowance.starts_steps {
             return;
         }
@@ -255,7 +256,8 @@ impl Scheduler {
         let build =
             views[&id].build.as_ref().filter(|build| build.step_time < URGENT_TIME * self.host.threads as u32)?;
         let awaited = build.relieves.unwrap_or(id);
-        (views.get(&awaited)?.overrun()? != Overrun::Overload).then_some((awaited, build.step_time))
+        (!matches!(views.get(&awaited)?.overrun()?, Overrun::Overload | Overrun::OwnerLimit))
+            .then_some((awaited, build.step_time))
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.

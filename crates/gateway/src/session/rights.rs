@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use seamline_core::access::AccessChange;
 use seamline_core::binding::Binding;
+use seamline_core::catalog::VIEW_CPU_LIMIT;
 use seamline_core::cluster::Command;
 use seamline_core::login::Actor;
 use seamline_core::rights::Need;
@@ -70,7 +71,9 @@ impl Session {
         planned.binding.check_rights(catalog)?;
         if let Statement::Command(command) | Statement::CreateView(command) = &planned.statement {
             self.actor().rights(catalog)?.authorize(command)?;
-            if let Command::Access(AccessChange::Setting { name: Some(name), value: Some(value), .. }) = command {
+            if let Command::Access(AccessChange::Setting { name: Some(name), value: Some(value), .. }) = command
+                && name != VIEW_CPU_LIMIT
+            {
                 Settings::default().set(name, Some(value), false)?;
             }
         }

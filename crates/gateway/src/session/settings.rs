@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::access::Principal;
-use seamline_core::catalog::Placement;
+use seamline_core::catalog::{Placement, VIEW_CPU_LIMIT};
 use seamline_core::login::Login;
 use seamline_core::rights::Rights;
 use seamline_core::{Catalog, Result, SqlState};
@@ -98,6 +98,9 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("statement_timeout", "0", Domain::Duration),
     ("subscribe_retention", "10min", Domain::Duration),
     ("transaction_timeout", "10min", Domain::PinTime),
+    // An admin gives it to a role, with `ALTER ROLE`, and a session only shows it. It keeps one team's views from making all others
+    // late. Off because no number of cores suits every team. Set it where teams share a cluster. See journal/overload.md.
+    (VIEW_CPU_LIMIT, "unlimited", Domain::Fixed),
     // What drivers and tools send or ask for. There are no functions, locks, policies or compiler for some of them to concern.
     ("application_name", "", Domain::Any),
     ("atomic_blocks", "on", Domain::Only(&["on", "true"])),
@@ -179,7 +182,7 @@ impl Settings {
         for (name, value) in
             [&user, &Principal::Public].into_iter().filter_map(|it| catalog.settings().get(it)).flatten()
         {
-            if let Ok(value) = canonical(name, value) {
+            if let Ok(value) = if name == VIEW_CPU_LIMIT { Ok(value.clone()) } else { canonical(name, value) } {
                 self.initial.entry(name.clone()).or_insert(value);
             }
         }

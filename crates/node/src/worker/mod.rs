@@ -29,6 +29,7 @@ mod reporter;
 mod sessions;
 mod snapshots;
 mod source_writer;
+mod speed;
 mod status;
 mod store_waits;
 
@@ -92,6 +93,7 @@ struct Shared {
     /// When it last learnt that a generation of its own had ended; or else when it started, as its last process's may have.
     assignment_ended_at: Mutex<Instant>,
     inflow: inflow::Inflow,
+    speedometer: speed::Speedometer,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -142,6 +144,7 @@ impl Worker {
             left_out: watch::Sender::new(None),
             assignment_ended_at: Mutex::new(Instant::now()),
             inflow: inflow::Inflow::default(),
+            speedometer: speed::Speedometer::default(),
             announced: Notify::new(),
             lease,
             calls,

@@ -39,6 +39,7 @@ impl Shared {
         if let Some((age, bytes)) = store.bucket().overdue_upload() {
             leader.post(&ToLeader::OverdueUpload(age, bytes));
         }
+        self.read_speed().into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));
         let received = self.environment.transfers.take();
         if !received.is_empty() {
             leader.post(&ToLeader::Received(received));

@@ -11,9 +11,11 @@ use arrow::array::Int64Array;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use seamline_core::catalog::{Kind, Relation, View, ViewState};
+use seamline_core::access::{AccessChange, Named, RoleName};
+use seamline_core::catalog::{Kind, Relation, VIEW_CPU_LIMIT, View, ViewState};
 use seamline_core::cluster::{Cluster, Command, StreamBatch, ViewStatus};
 use seamline_core::plan::Plan;
+use seamline_core::user::{User, UserChange, UserOptions};
 use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, SqlState, ipc};
 use seamline_model::{Op, PROCESSOR_TIME};
@@ -133,6 +135,29 @@ impl Loaded {
         self.define(Kind::View(View { refuses_seeds: true, ..View::new(Default::default(), plan) })).await
     }
 
+    /// Gives these `views` to a new role, whose limit is so many `cores`.
+    async fn give_to_a_team(&self, views: &[RelationId], cores: &str) {
+        let user = UserChange::Create(User::new(1, UserOptions::default()));
+        self.workers[0].command(Command::User(team(), user)).await.unwrap();
+        for view in views {
+            let change = AccessChange::Owner(Named::Relation(format!("r{}", view.0)), team());
+            self.workers[0].command(Command::Access(change)).await.unwrap();
+        }
+        self.limit_the_team(cores).await;
+    }
+
+    async fn limit_the_team(&self, cores: &str) {
+        let change =
+            AccessChange::Setting { role: team(), name: Some(VIEW_CPU_LIMIT.into()), value: Some(cores.into()) };
+        self.workers[0].command(Command::Access(change)).await.unwrap();
+    }
+
+    /// The processor seconds that these `views` have taken.
+    async fn seconds_of(&self, views: &[RelationId]) -> f64 {
+        let costs = self.workers[0].costs().await;
+        views.iter().map(|view| costs[view].spent.total.as_secs_f64()).sum()
+    }
+
     /// Notes the views' staleness for so many `seconds`, or until all have `arrived`. Returns them as they are then.
     async fn watch(&mut self, seconds: u64, arrived: impl Fn(&ViewStatus) -> bool) -> Vec<ViewStatus> {
         let end = Instant::now() + Duration::from_secs(seconds);
@@ -197,6 +222,10 @@ impl Loaded {
             assert_eq!(rows_of(&*snapshot, view.id).await.len(), rows_at(&*snapshot).await.len());
         }
     }
+}
+
+fn team() -> RoleName {
+    RoleName::Written("team".into())
 }
 
 fn describe(views: &[ViewStatus]) -> String {
@@ -292,6 +321,34 @@ async fn a_steady_stream_that_no_longer_fits_makes_another_tables_view_late_only
         println!("then {:.1?}", cluster.peaks[&bystander]);
         assert!(cluster.peaks[&bystander] <= PROMISE && cluster.trailed.is_empty(), "{:.1?}", cluster.peaks);
         STRETCH.set(1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_teams_views_at_twice_their_limit_leave_another_teams_fresh_whichever_are_older() {
+    for is_older in [true, false] {
+        let mut cluster =
+            Loaded::start(&if is_older { [9, 9, 9, 9, 4, 4, 4, 4] } else { [4, 4, 4, 4, 9, 9, 9, 9] }).await;
+        let all = Vec::from_iter(cluster.watch(0, is_whole).await.iter().map(|view| view.id));
+        let (team, others) = if is_older { (&all[..4], &all[4..]) } else { (&all[4..], &all[..4]) };
+        cluster.give_to_a_team(team, "0.75").await;
+        cluster.watch(60, |_| false).await;
+        assert_eq!(cluster.trailed, [].into(), "they take 0.72 cores");
+
+        // That is more than the two cores that there are, beside the 0.67 that the others take.
+        surge(210, 150);
+        cluster.watch(30, |_| false).await;
+        let before = cluster.seconds_of(team).await;
+        let views = cluster.watch(120, |_| false).await;
+        let cores = (cluster.seconds_of(team).await - before) / 120.0;
+        println!("{cores:.2} cores; {:.1?}", cluster.peaks.values());
+        assert!(others.iter().all(|view| cluster.peaks[view] <= PROMISE), "{:.1?}", cluster.peaks);
+        assert!(cluster.trailed.iter().all(|view| team.contains(view)) && cluster.trailed.len() < 4);
+        assert!((0.65..0.8).contains(&cores), "{cores} cores");
+        let causes = BTreeSet::from_iter(views.iter().filter_map(|view| view.throttled_by.as_deref()));
+        assert_eq!(causes, ["its owner's view_cpu_limit"].into());
+        cluster.limit_the_team("unlimited").await;
+        cluster.assert_whole_within(180).await;
     }
 }
 

@@ -27,6 +27,9 @@ use tokio::sync::{mpsc, watch};
 /// The first table of a cluster. It has no key, so a batch that is applied twice shows.
 pub const TABLE: RelationId = RelationId(2);
 
+/// Reads a processor time.
+pub type Clock = fn() -> Duration;
+
 #[derive(Default)]
 struct Switch {
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Box<dyn Connection>>>>,
@@ -87,26 +90,28 @@ impl Rig {
         Self::start_with(vec![0], |rig| {
             let leader = rig.coordinator("leader");
             tokio::spawn(async move { leader.run().await });
-            (rig.worker_with_costs("a", processor_time), rig.worker_with_costs("b", processor_time))
+            (rig.worker_with_costs("a", processor_time, None), rig.worker_with_costs("b", processor_time, None))
         })
         .await
     }
 
-    /// The same with any `workers`, each with its own `processor_time`, and twelve partitions for each.
-    pub async fn start_with_costs_of(workers: &[(&'static str, fn() -> Duration)]) -> (Self, Worker, Vec<Worker>) {
+    /// The same with any `workers`, each with its own `processor_time` and [`Environment::process_time`], and twelve partitions for each.
+    pub async fn start_with_costs_of(workers: &[(&'static str, Clock, Clock)]) -> (Self, Worker, Vec<Worker>) {
         Self::start_with(vec![0], |rig| {
             let (partitions, expected_workers) = (12 * workers.len(), workers.len());
             let leader =
                 rig.coordinator_with("leader", Settings { partitions, expected_workers, ..Settings::default() });
             tokio::spawn(async move { leader.run().await });
-            let workers = Vec::from_iter(workers.iter().map(|&(name, time)| rig.worker_with_costs(name, time)));
+            let workers =
+                Vec::from_iter(workers.iter().map(|&(name, time, got)| rig.worker_with_costs(name, time, Some(got))));
             (workers[0].clone(), workers)
         })
         .await
     }
 
-    fn worker_with_costs(&self, name: &'static str, processor_time: fn() -> Duration) -> Worker {
-        let (environment, executor) = (self.environment(name), Executor::simulated(processor_time));
+    fn worker_with_costs(&self, name: &'static str, processor_time: Clock, process_time: Option<Clock>) -> Worker {
+        let environment = Environment { process_time, ..self.environment(name) };
+        let executor = Executor::simulated(processor_time);
         let [foreground, storing, background] =
             [Class::Epochs, Class::Flushes, Class::Backfills].map(|it| executor.pool(it));
         // Nothing preempts a poll here, so it has to be short.
@@ -207,6 +212,7 @@ impl Rig {
             log: self.log.clone(),
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             machine_uptime: || None,
+            process_time: None,
             runtime: Handle::current(),
             zone: None,
             secret: Vec::new(),

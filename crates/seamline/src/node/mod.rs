@@ -106,6 +106,7 @@ impl Identity {
             log,
             clock: Arc::new(SystemTime::now),
             machine_uptime: seamline_core::clock::MachineUptime::now,
+            process_time: Some(process::process_time),
             runtime: peers.clone(),
             zone: None,
             secret,

@@ -92,6 +92,11 @@ pub fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+/// How long all threads of this process have been running on processors.
+pub fn process_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
 /// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.
 pub fn prepare() {
     // SEAMLINE_LOG=seamline=debug logs each epoch and step, which shows where their time goes; neither gain nor cost

@@ -63,6 +63,13 @@ impl Pool {
         executor.0.state.lock().queue.time(*class, executor.now()) / executor.0.cores as u32
     }
 
+    /// For how long tasks of any class have had cores, summed over the cores.
+    pub fn time_of_all_classes(&self) -> Duration {
+        let Kind::Executor(executor, ..) = &self.0 else { return Duration::ZERO };
+        let (queue, now) = (&executor.0.state.lock().queue, executor.now());
+        Class::ALL.into_iter().map(|class| queue.time(class, now)).sum()
+    }
+
     /// Starts `work`, which nobody waits for. It must not panic.
     pub fn spawn(&self, work: impl Future<Output: Send> + Send + 'static) {
         match &self.0 {

@@ -119,7 +119,10 @@ impl Audit {
             };
             assert!(!is_late_swap, "a replacement that trails is swapped in at epoch {epoch}");
         }
-        assert!(report.held_back.values().all(|&time| time <= clock::now()), "the waits of writers are counted more than once");
+        assert!(
+            report.held_back.values().all(|&time| time <= clock::now()),
+            "the waits of writers are counted more than once"
+        );
         Mark::WritersHeldBack.hit_if(!report.held_back.is_empty());
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         // No commit may show it: such a view can rejoin before the next, while its own readers still trail.

@@ -73,6 +73,7 @@ impl Process {
             log: CommitLog::new(Arc::new(node)),
             clock: Arc::new(|| node.wall_clock()),
             machine_uptime: || None,
+            process_time: None,
             runtime: self.foreground().clone(),
             zone: node.world.audit().placement.zones.get(node.name).map(u8::to_string),
             secret: Vec::new(),
