@@ -24,10 +24,12 @@ use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
+use crate::leader::slowness::{Part, Timing};
 use crate::leader::stall::Awaited;
-use crate::load::{DataEpoch, Entrant, MAX_PERIOD};
-use crate::message::{FromLeader, Need, Start, Ticket};
-use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
+use crate::load::admission::Entrant;
+use crate::load::{DataEpoch, MAX_PERIOD};
+use crate::message::{FromLeader, Need, Start, StoreWait, Ticket};
+use crate::{Action, Holdings, LinkId, Now, PROMISED_STALENESS, Proposal, Settings};
 
 /// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
 /// one before.
@@ -49,10 +51,10 @@ struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
     slowest_epoch: Duration,
-    /// What each member has taken for its epochs, less their waits for peers, and for its upload.
-    worker_times: BTreeMap<WorkerIndex, Duration>,
-    /// The members whose requests have been failing. A smaller share would not make their retries any shorter.
-    retrying: BTreeSet<WorkerIndex>,
+    /// What each member has taken for it.
+    parts: BTreeMap<WorkerIndex, Part>,
+    /// The age of the oldest rows that its data epochs have left waiting in their producers.
+    backlog: Duration,
     object_count: u64,
     manifest_bytes: u64,
     held_back: Duration,
@@ -146,13 +148,20 @@ pub(crate) struct LiveGeneration {
     /// When all had run the last epoch, and whether any was congested then.
     last_ran_at: Duration,
     congested: bool,
-    /// Whether the cluster was full then.
+    /// Whether the cluster was full then, and whether it was overloaded.
     is_full: bool,
+    is_overloaded: bool,
+    /// See [`Allowance::over_limit`].
+    over_limit: BTreeSet<RelationId>,
     /// Whether a handover is under way. The next generation will name other second homes.
     pub(crate) is_handing_over: bool,
+    /// Whether a slow worker stays only because second homes are cold. The others have the time to fill them, as they wait for it.
+    pub(crate) awaits_second_homes: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
+    /// When the last proposal's barrier was sent, and when it was made; or else when the generation started.
+    last_proposal: (Duration, Duration),
     /// The objects that the workers had named by the last proposal.
     objects_named: u64,
     /// Who has asked for each staging table.
@@ -191,9 +200,13 @@ impl LiveGeneration {
             committing: None,
             congested: false,
             is_full: false,
+            is_overloaded: false,
+            over_limit: BTreeSet::new(),
             is_handing_over: false,
+            awaits_second_homes: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
+            last_proposal: (now, now),
             objects_named: 0,
             loaders: BTreeMap::new(),
             lasting_loads: BTreeMap::new(),
@@ -255,11 +268,15 @@ impl LiveGeneration {
         }
     }
 
-    /// What each member has taken for the commit in flight, once that is proposed; unless it has been retrying.
-    pub(crate) fn worker_times(&self) -> Option<Vec<Option<Duration>>> {
-        let proposed = self.committing.as_ref().filter(|committing| committing.proposed_at.is_some())?;
-        let Uncommitted { worker_times, retrying, .. } = &proposed.contents;
-        Some(worker_times.iter().map(|(worker, &time)| (!retrying.contains(worker)).then_some(time)).collect())
+    /// That of the commit which has just been proposed. It must be called once for each.
+    pub(crate) fn proposal_timing(&mut self, now: Duration) -> Timing {
+        let Committing { barrier_at, contents, .. } = self.committing.as_ref().expect("a proposal");
+        let (last_barrier_at, last_at) = replace(&mut self.last_proposal, (barrier_at.elapsed, now));
+        Timing {
+            is_late: now - last_barrier_at + contents.backlog > PROMISED_STALENESS,
+            gap: now - last_at,
+            parts: contents.parts.iter().map(|(worker, part)| (self.links[*worker], *part)).collect(),
+        }
     }
 
     /// Whether it is open, and its end would cut short no bulk load and no hold on commits.
@@ -306,6 +323,11 @@ impl LiveGeneration {
     /// Whether the commit in flight has taken so long that work in the background is held back.
     fn is_stuck(&self, now: Duration) -> bool {
         self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
+    }
+
+    /// Whether workers have kept the next commit waiting for so long that views will be late.
+    pub(crate) fn is_overdue(&self, now: Duration) -> bool {
+        matches!(self.awaited(), Some((since, Awaited::Epoch(_) | Awaited::Uploads(_))) if now >= since + STUCK_AFTER)
     }
 
     /// Whether the commit in flight has taken so long that the next is due.
@@ -555,10 +577,12 @@ impl LiveGeneration {
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
         for (worker, report) in reports.iter().enumerate() {
-            *contents.worker_times.entry(worker).or_default() += report.busy_time;
-            contents.retrying.extend(report.is_retrying.then_some(worker));
+            let part = contents.parts.entry(worker).or_default();
+            part.time += report.busy_time;
+            part.is_retrying |= report.is_retrying;
+            contents.backlog = contents.backlog.max(report.backlog);
         }
-        contents.held_back = reports.iter().map(|report| report.held_back).max().unwrap_or_default();
+        contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
         self.advance_views(now, data_epoch, &reports, builds);
     }
@@ -610,7 +634,9 @@ impl LiveGeneration {
         };
         let Steps { definitions, rejoining, shed } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
-        (self.trial, self.is_full) = (builds.load.trial(), builds.load.is_full());
+        (self.trial, self.is_full) = (builds.admission.trial(), builds.load.is_full());
+        self.is_overloaded = builds.load.overloaded_for().is_some();
+        self.over_limit = builds.owners.over_limit.clone();
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
@@ -633,12 +659,13 @@ impl LiveGeneration {
         &mut self,
         now: Duration,
         worker: WorkerIndex,
-        upload: Upload,
+        (upload, store_wait): (Upload, StoreWait),
         (last, its_catalog): (Option<&Commit>, &Catalog),
     ) -> Option<Action> {
         let committing = self.committing.as_mut()?;
         let upload_time = committing.ran_at.get(&worker).map_or(Duration::ZERO, |&ran_at| now - ran_at);
-        *committing.contents.worker_times.entry(worker).or_default() += upload_time;
+        let part = committing.contents.parts.entry(worker).or_default();
+        (part.time, part.store_wait) = (part.time + upload_time, store_wait);
         committing.uploads.insert(worker, upload);
         if committing.uploads.len() < self.links.len() {
             return None;
@@ -765,10 +792,12 @@ impl LiveGeneration {
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
         let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
-        let has_time = !stops_new_views && self.recovery.is_over(now.elapsed);
+        let has_time = self.awaits_second_homes || !stops_new_views && self.recovery.is_over(now.elapsed);
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
+            is_overloaded: self.is_overloaded,
+            over_limit: self.over_limit.clone(),
             holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
             holds_second_homes: self.recovery.is_busy() && (self.is_handing_over || !has_time),
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },

@@ -229,14 +229,14 @@ impl Dataflow {
         self.hurried = false;
         self.take_finished()?;
         self.note_backlogs();
-        self.note_awaited_shadows();
+        self.note_awaited_shadows(barrier.allowance.is_overloaded);
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.ship(None);
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
-        report.view_times = view_times;
+        (report.view_times, report.upkeep_times) = (view_times, self.pacing.take_upkeep_times());
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
@@ -387,8 +387,10 @@ impl Dataflow {
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
         self.joining_time = joining_began.elapsed();
         budget.reserve(Duration::ZERO);
+        let cause =
+            |id: &_| if barrier.allowance.over_limit.contains(id) { Overrun::OwnerLimit } else { Overrun::Overload };
         let shed = barrier.shed.iter().filter(|id| self.views.get(id).is_some_and(View::is_in_epoch));
-        let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, Overrun::Overload))));
+        let (mut carried, mut overruns) = (Carried::new(), Vec::from_iter(shed.map(|&id| (id, cause(&id)))));
         for (id, output) in outputs.map_err(|(_, error)| error)? {
             match output {
                 Ok(parts) => parts.into_iter().for_each(|(round, it)| carried.entry(round).or_default().extend(it)),

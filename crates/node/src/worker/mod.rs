@@ -26,13 +26,14 @@ mod prefetch;
 mod prepared;
 mod probes;
 mod producers;
-mod readings;
 mod reporter;
 mod resumption;
 mod sessions;
 mod snapshots;
 mod source_writer;
+mod speed;
 mod status;
+mod store_waits;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -96,6 +97,7 @@ struct Shared {
     inflow: inflow::Inflow,
     /// In bytes.
     resend_budget: Arc<Semaphore>,
+    speedometer: speed::Speedometer,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -147,6 +149,7 @@ impl Worker {
             left_out: watch::Sender::new(None),
             assignment_ended_at: Mutex::new(Instant::now()),
             inflow: inflow::Inflow::default(),
+            speedometer: speed::Speedometer::default(),
             announced: Notify::new(),
             lease,
             calls,

@@ -6,7 +6,6 @@
 mod balance;
 mod neighbourhoods;
 mod ring;
-mod stragglers;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -15,8 +14,6 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Ownership, Partition, WorkerIndex};
 
-pub(crate) use self::stragglers::{Reweighing, excuse_store_waits};
-use self::stragglers::{Stragglers, Weight};
 use self::zones::Zone;
 
 /// The most even shares that orphans may bring a worker to, as it paces every epoch until the next handover. That allows for the loss
@@ -36,7 +33,6 @@ pub(crate) struct Placer {
     planned_anchors: BTreeMap<String, Partition>,
     /// The zone of each worker that has connected. It outlasts the worker, whose second homes follow from it.
     zones: BTreeMap<String, Option<String>>,
-    pub(crate) stragglers: Stragglers,
 }
 
 impl Placer {
@@ -74,8 +70,7 @@ impl Placer {
             let anchors = self.plan_anchors(before, &owners, successors);
             let order = ring::order(&owners, &anchors, &self.zones(successors));
             let nearby = unmoved.and_then(|it| neighbourhoods::even_out(&it, &order));
-            let nearby = nearby.filter(|it| self.is_balanced((successors, it)));
-            nearby.unwrap_or_else(|| ring::arrange(&owners, &order, &self.weights(successors)))
+            nearby.unwrap_or_else(|| ring::arrange(&owners, &order))
         } else {
             balance::balance(owners, successors.len())
         }
@@ -97,7 +92,7 @@ impl Placer {
         anchors
     }
 
-    /// Shares for the `survivors` in which each has only what it has cached, if there are such. Stragglers shed what they can.
+    /// Shares for the `survivors` in which each has only what it has cached, if there are such.
     pub(crate) fn fail_over(&self, before: Members, survivors: &[&str]) -> Option<Ownership> {
         self.pass_on(before, survivors).and_then(|(ownership, is_warm)| is_warm.then_some(ownership))
     }
@@ -112,7 +107,7 @@ impl Placer {
 
     fn pass_on(&self, before: Members, survivors: &[&str]) -> Option<(Ownership, bool)> {
         let homes = self.second_homes(before)?;
-        ring::fail_over((before.1, &homes), &places_among(before.0, survivors), &self.weights(survivors))
+        ring::fail_over((before.1, &homes), &places_among(before.0, survivors))
     }
 
     /// For each partition, the worker that keeps it cached beside its owner, if the cluster has such.
@@ -122,21 +117,14 @@ impl Placer {
 
     /// Whether each worker's share is within one partition of its due, or on a large ring [within an eighth](neighbourhoods).
     pub(crate) fn is_balanced(&self, members: Members) -> bool {
-        let tolerated = neighbourhoods::tolerated(members.1.partition_count(), members.0.len());
-        match tolerated
-            .filter(|_| self.has_second_homes && !members.0.iter().any(|it| self.stragglers.is_straggler(it)))
-        {
-            Some(tolerated) => shares(members).iter().all(|share| tolerated.contains(share)),
-            None => self.stragglers.is_balanced(members),
-        }
+        let (partitions, workers) = (members.1.partition_count(), members.0.len());
+        let tolerated = neighbourhoods::tolerated(partitions, workers).filter(|_| self.has_second_homes);
+        let tolerated = tolerated.unwrap_or(partitions / workers..=partitions.div_ceil(workers));
+        shares(members).iter().all(|share| tolerated.contains(share))
     }
 
     fn zones(&self, names: &[&str]) -> Vec<Zone<'_>> {
         names.iter().map(|name| self.zones.get(*name)?.as_deref()).collect()
-    }
-
-    fn weights(&self, names: &[&str]) -> Vec<Weight> {
-        names.iter().map(|name| self.stragglers.weight(name)).collect()
     }
 }
 
