@@ -1,5 +1,7 @@
 # Joining and draining
 
+Later changes: [handovers in steps](partial-handovers.md), and [streams and loads that go on](resumption.md).
+
 **Problem.** Ownership, state and scan positions must move together, mid-backfill too. RisingWave's tracker shows where
 a separate path for rescaling goes wrong: scans that stay paused, and finished ranges scanned again.
 
