@@ -333,25 +333,27 @@ def test_a_batch_for_a_dropped_table_is_never_acknowledged(cluster):
 
 
 def test_streams_see_no_error_while_other_workers_join_drain_and_die(cluster):
-    cluster.sql("CREATE TABLE log (n bigint)")
-    streams = [Stream(cluster, "log", pa.schema([("n", pa.int64())]), f"p{number}") for number in range(8)]
+    streams = [Stream(cluster, "log", LOG, f"p{number}") for number in range(8)]
+    stopped = threading.Event()
 
-    def disturb():
-        cluster.join("worker-9")
-        cluster.restart("worker-1")
-        cluster.stop(cluster.node("worker-2"), signal.SIGKILL)
-        until(lambda: set(cluster.shares()) == {"worker-0", "worker-1", "worker-9"}, "the others have taken over")
+    def keep_sending():
+        offset = 0
+        while not stopped.wait(0.01):
+            offset += 1
+            for stream in streams:
+                stream.send(offset, [(offset,)])
+        return offset
 
-    disturbing, offset = in_background(disturb), 0
-    while not disturbing.done():
-        offset += 1
-        for stream in streams:
-            stream.send(offset, [(offset,)])
-        time.sleep(0.01)
-    disturbing.result()
+    sending = in_background(keep_sending)
+    cluster.join("worker-9")
+    cluster.restart("worker-1")
+    cluster.stop(cluster.node("worker-2"), signal.SIGKILL)
+    until(lambda: set(cluster.shares()) == {"worker-0", "worker-1", "worker-9"}, "the others have taken over")
+    stopped.set()
+    offset = sending.result()
     for stream in streams:
         assert [stream.acknowledgement()["offset"] for _ in range(offset)] == list(range(1, offset + 1))
-    assert cluster.sql("SELECT count(*), count(DISTINCT n) FROM log") == [(8 * offset, offset)]
+    assert cluster.sql("SELECT count(*), count(DISTINCT n) AS offsets FROM log") == [(8 * offset, offset)]
 
 
 def test_a_stream_to_a_dead_worker_ends_as_unavailable(cluster):

@@ -76,9 +76,8 @@ impl Handover {
     ) -> bool {
         let Some(plan) = self.plan.clone().filter(|_| self.step.is_none()) else { return self.step.is_some() };
         let gains = new_owners(present, (&plan.0, &plan.1));
-        // Newcomers go on warming through a drain.
-        let waiting = BTreeSet::from_iter(self.candidates.iter().copied().filter(|it| !plan.0.contains(it)));
-        self.dismiss(|link, it| !gains.contains_key(&link) && !(it.is_newcomer && waiting.contains(&link)), out);
+        // A newcomer goes on warming through a drain, and while it is left out.
+        self.dismiss(|link, it| !gains.contains_key(&link) && !it.is_newcomer, out);
         gains.into_iter().for_each(|(link, new_owner)| self.tell(link, new_owner, out));
 
         let are_all_warm = plan.0.iter().all(|link| self.new_owners.get(link).is_none_or(|it| it.is_warm));
@@ -166,8 +165,12 @@ impl Handover {
 
     /// Notes that no partition needs to move.
     pub(crate) fn finish(&mut self, out: &mut Vec<Action>) {
-        self.dismiss(|_, _| true, out);
-        *self = Self { last_ticket: self.last_ticket, ..Self::default() };
+        self.dismiss(|_, it| !it.is_newcomer, out);
+        (self.plan, self.step, self.deadline, self.possible_since) = Default::default();
+    }
+
+    pub(crate) fn lost(&mut self, link: LinkId) {
+        self.new_owners.remove(&link);
     }
 }
 

@@ -393,6 +393,7 @@ impl Leader {
     fn lost(&mut self, now: Duration, link: LinkId) {
         self.refused.remove(&link);
         self.roster.remove(link, now);
+        self.handover.lost(link);
         self.slow_uploads.remove(link);
         self.starvation.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);

@@ -3,13 +3,13 @@
 use super::membership::WARMING;
 use super::*;
 
-/// A cluster of so many workers, which are named from `100` on, and have 40 partitions each.
+/// A cluster of so many workers, which are named from `100` on but for the last, `a`, and have 40 partitions each.
 fn ring_of(workers: usize) -> Story {
     let mut story = Story::new(true);
     let settings = Settings { partitions: 40 * workers, expected_workers: workers, ..Settings::default() };
     story.leader = Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default());
-    (100..100 + workers).for_each(|number| _ = story.connect(number.to_string().leak()));
-    story.wait(1_000);
+    (100..99 + workers).for_each(|number| _ = story.connect(number.to_string().leak()));
+    story.connect("a").wait(1_000);
     story
 }
 
@@ -42,7 +42,8 @@ impl Story {
 #[test]
 fn a_newcomer_that_is_cold_or_has_become_so_keeps_no_other_from_joining() {
     let mut story = ring_of(24);
-    story.stall(WARMING).connect("x").connect("y").warm(2, |name| name == "y").warm(16, |name| name != "y");
+    story.stall(WARMING).connect("x").connect("y").warm(2, |name| name == "y").warm(1, |_| false);
+    story.warm(16, |name| name != "y");
     assert_eq!((story.share("x") >= 35, story.share("y")), (true, 0));
     assert!(story.shares().iter().all(|share| (35..=40).contains(share)), "{:?}", story.shares());
     let generation = story.generation;

@@ -151,7 +151,9 @@ async fn a_stream_that_was_fenced_unawares_is_not_resumed() {
     rig.cut_off("b");
     tokio::time::sleep(MINUTE).await;
     for mut stream in older {
-        assert_eq!(stream.send(2, batch(2)).await.err().unwrap().state, SqlState::UNAVAILABLE);
+        // Only a home that has survived can say why.
+        let refusal = stream.send(2, batch(2)).await.err().unwrap();
+        assert!([SqlState::UNAVAILABLE, SqlState::FENCED].contains(&refusal.state));
     }
     assert_eq!(rows(&a).await, [1; PRODUCERS.len()]);
 }
