@@ -101,6 +101,28 @@ def over_http(cluster, user, sql):
     return answer["error"]["sqlstate"] if answer.get("error") else answer["results"][-1]["rows"]
 
 
+def test_only_an_admin_changes_a_roles_view_cpu_limit(cluster, stack):
+    def shown():
+        return log_in(stack, cluster.workers[1].sql, "ana").execute("SHOW view_cpu_limit").fetchone()[0]
+
+    cluster.sql(f"CREATE USER ana PASSWORD '{PASSWORD}'")
+    assert shown() == "unlimited"
+    for value in "0", "-1", "'NaN'", "'many'":
+        with refused("22023"):
+            cluster.sql(f"ALTER ROLE ana SET view_cpu_limit = {value}")
+    cluster.sql("ALTER ROLE ana SET view_cpu_limit = 1.5", "ALTER ROLE ALL SET view_cpu_limit = 4")
+    ana = log_in(stack, cluster.workers[0].sql, "ana")
+    for statement in "SET view_cpu_limit = 9", 'SET "View_Cpu_Limit" TO DEFAULT', "RESET view_cpu_limit":
+        with refused("42501"):
+            ana.execute(f"ALTER ROLE ana {statement}")
+        with refused("55P02"):
+            ana.execute(statement)
+    ana.execute("ALTER ROLE ana RESET ALL")
+    assert shown() == "1.5"
+    cluster.sql("ALTER ROLE ana RESET ALL")
+    assert shown() == "4"
+
+
 def test_rights_hold_at_every_door_and_outlast_a_restart(cluster, stack):
     cluster.sql(
         f"CREATE TABLE t (id bigint PRIMARY KEY); CREATE ROLE team; CREATE USER ana PASSWORD '{PASSWORD}' IN ROLE team"

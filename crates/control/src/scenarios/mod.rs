@@ -51,7 +51,7 @@ struct Story {
     has_caught_up: bool,
     can_rejoin: bool,
     /// The views that have ever been shed, and the milliseconds that each view takes in a data epoch.
-    shed: BTreeSet<RelationId>,
+    shed: BTreeMap<RelationId, Overrun>,
     costs: BTreeMap<RelationId, u64>,
     /// What else the workers report of each epoch.
     symptoms: fn(&Barrier, &mut EpochReport),
@@ -102,7 +102,7 @@ impl Story {
             trailing: BTreeSet::new(),
             has_caught_up: false,
             can_rejoin: true,
-            shed: BTreeSet::new(),
+            shed: BTreeMap::new(),
             costs: BTreeMap::new(),
             commit: None,
             committed: Catalog::default(),
@@ -406,7 +406,10 @@ impl Story {
         for view in &barrier.shed {
             line += &format!(" {}:shed", self.catalog.get(*view).unwrap().name);
             self.trailing.insert(*view);
-            self.shed.insert(*view);
+            self.shed.insert(
+                *view,
+                if barrier.allowance.over_limit.contains(view) { Overrun::OwnerLimit } else { Overrun::Overload },
+            );
         }
         self.trace.push(line);
         self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
@@ -421,7 +424,7 @@ impl Story {
                 let (stage, done, overrun) = match relation.view()?.state {
                     ViewState::Backfilling { stage } => (stage, done, None),
                     ViewState::Ready { .. } if self.trailing.contains(&view) => {
-                        let overrun = if self.shed.contains(&view) { Overrun::Overload } else { Overrun::Time };
+                        let overrun = self.shed.get(&view).copied().unwrap_or(Overrun::Time);
                         (1, 2 * u32::from(self.has_caught_up), Some(overrun))
                     }
                     _ => return None,

@@ -1,3 +1,8 @@
+use std::cell::Cell;
+
+use seamline_core::access::{AccessChange, RoleName};
+use seamline_core::catalog::VIEW_CPU_LIMIT;
+
 use super::*;
 
 /// The milliseconds that the table's own writes take in a data epoch.
@@ -103,4 +108,42 @@ fn cold_second_homes_are_filled_only_once_a_busy_cluster_has_time() {
     story.lose("b").resume();
     assert!(story.live(20, true, |_| 1400).holds_second_homes);
     assert!(!story.live(5, false, |_| 700).holds_second_homes);
+}
+
+thread_local! {
+    /// The processor time of all views.
+    static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// In a data epoch, `v0` and `v1` take 0.3 s on each worker, and the others 0.02. A view that trails takes all that it may.
+fn two_costly(barrier: &Barrier, report: &mut EpochReport) {
+    for view in (3..13).map(RelationId) {
+        let milliseconds = match report.builds.iter().any(|build| build.view == view) {
+            true => 250 * u64::from(!barrier.allowance.over_limit.contains(&view)),
+            false => u64::from(barrier.data_epoch) * if view.0 < 5 { 300 } else { 20 },
+        };
+        report.upkeep_times.push((view, Duration::from_millis(milliseconds)));
+        SPENT.set(SPENT.get() + Duration::from_millis(milliseconds));
+    }
+}
+
+fn limit_all(story: &mut Story, cores: Option<&str>) {
+    let (name, value) = (Some(VIEW_CPU_LIMIT.into()), cores.map(String::from));
+    story.resume().command(Command::Access(AccessChange::Setting { role: RoleName::Public, name, value }));
+}
+
+#[test]
+fn an_owners_costliest_views_trail_until_the_rest_fit_and_catch_up_only_with_what_those_leave() {
+    let mut story = ten();
+    limit_all(story.symptoms(two_costly), Some("0.9"));
+    assert_eq!(story.live(60, false, |_| 1400).trailing, [].into(), "they take 0.78 cores");
+    limit_all(&mut story, Some("0.3"));
+    story.live(30, false, |_| 1400);
+    SPENT.take();
+    assert_eq!(story.live(1000, false, |_| 1400).trailing, [3, 4].map(RelationId).into());
+    assert!((290..310).contains(&SPENT.get().as_secs()), "{:?}", SPENT.get());
+    assert!(story.catalog.iter().all(|(_, view)| view.failure().is_none()));
+    limit_all(&mut story, None);
+    story.has_caught_up = true;
+    assert_eq!(run(&mut story, 10, 1), []);
 }
