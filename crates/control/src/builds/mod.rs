@@ -258,9 +258,10 @@ impl Builds {
             let is_flooded = parts[0].overrun == Some(Overrun::BulkChange)
                 && build.wait.is_flooded(waiting_rows)
                 && catalog.with_all_upstream(id).into_iter().any(|table| catalog.shares_its_slot(table));
+            let is_over_limit = self.owners.over_limit.contains(&id);
             let is_excused = match obstacle {
                 _ if is_flooded && !is_new => true,
-                _ if parts[0].overrun == Some(Overrun::OwnerLimit) || self.owners.over_limit.contains(&id) => true,
+                _ if parts[0].overrun == Some(Overrun::OwnerLimit) || is_over_limit => true,
                 // It fails with its upstream, if at all, and then comes back with it.
                 _ if !is_new => build.is_rebuild || awaits_upstream || was_shed || self.load.is_full(),
                 None => !is_ready,
@@ -300,7 +301,12 @@ impl Builds {
             } else if build.wait.has_outlasted_its_backlog() {
                 build.wait = Wait::default();
                 outdated.push(id);
-            } else if !is_done || is_behind || awaits_upstream || is_ready && !build.wait.may_attempt(conditions.now) {
+            } else if !is_done
+                || is_behind
+                || awaits_upstream
+                || is_over_limit
+                || is_ready && !build.wait.may_attempt(conditions.now)
+            {
                 continue;
             } else if !is_last {
                 steps.definitions.push(Definition::SetState(id, ViewState::Backfilling { stage: stage + 1 }));

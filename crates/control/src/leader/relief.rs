@@ -58,7 +58,9 @@ impl Leader {
     /// Takes a worker's reading of its speed. One that is left out stays so while it is starved.
     pub(super) fn take_speed(&mut self, now: Duration, worker: LinkId, speed: f64) {
         self.starvation.read(now, worker, speed);
-        if self.live().is_some_and(|live| self.starvation.of(now, worker, &live.links).is_some()) {
+        if self.roster.is_quarantined(worker)
+            && self.live().is_some_and(|it| self.starvation.would_be_starved(speed, &it.links))
+        {
             self.roster.gate.prolong(now, &self.roster.nodes[&worker].introduction.name);
         }
     }

@@ -36,21 +36,27 @@ impl Starvation {
         self.0.remove(&worker);
     }
 
-    /// If a `worker` is starved beside these `members`: by how many times, and what to tell the operator.
-    pub(crate) fn of(&self, now: Duration, worker: LinkId, members: &[LinkId]) -> Option<(f64, String)> {
-        let (_, own) = self.0.get(&worker).filter(|(at, own)| now < *at + READING_HOLDS && own.len() == READINGS)?;
-        let best = |speeds: &VecDeque<f64>| speeds.iter().copied().fold(0.0, f64::max);
+    /// The one of the `members` that is starved, if any is: by how many times, and what to tell the operator.
+    pub(crate) fn find(&self, now: Duration, members: &[LinkId]) -> Option<(LinkId, f64, String)> {
         // When all slow down at once, some have had no time for as many readings. So each other counts with its latest.
-        let others = members.iter().filter(|it| **it != worker).filter_map(|it| self.0.get(it)?.1.front().copied());
-        let (speed, times) = (best(own), others.reduce(f64::min)? / best(own));
+        let [(_, slowest), (next, _), ..] = self.by_speed(members)[..] else { return None };
+        let (_, speeds) =
+            Some(&self.0[&slowest]).filter(|(at, it)| now < *at + READING_HOLDS && it.len() == READINGS)?;
+        let speed = speeds.iter().copied().fold(0.0, f64::max);
         let why = || format!("it is slow: its process gets no processor for {:.0}% of the time", 100.0 * (1.0 - speed));
-        (times >= STARVED).then(|| (times, why()))
+        (next >= speed * STARVED).then(|| (slowest, next / speed, why()))
     }
 
-    /// The same for the one of the `members` that is starved, if any is.
-    pub(crate) fn find(&self, now: Duration, members: &[LinkId]) -> Option<(LinkId, f64, String)> {
-        let latest = |worker: &LinkId| self.0.get(worker).and_then(|it| it.1.front().copied()).unwrap_or(1.0);
-        let &slowest = members.iter().min_by(|a, b| latest(a).total_cmp(&latest(b)))?;
-        self.of(now, slowest, members).map(|(times, why)| (slowest, times, why))
+    /// Whether a worker that is left out, and has this `speed`, would be starved beside most of the `members`.
+    pub(crate) fn would_be_starved(&self, speed: f64, members: &[LinkId]) -> bool {
+        let members = self.by_speed(members);
+        members.get(members.len() / 2).is_some_and(|(median, _)| *median >= speed * STARVED)
+    }
+
+    /// The `members` with their latest speeds, slowest first.
+    fn by_speed(&self, members: &[LinkId]) -> Vec<(f64, LinkId)> {
+        let mut all = Vec::from_iter(members.iter().filter_map(|&it| Some((*self.0.get(&it)?.1.front()?, it))));
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        all
     }
 }

@@ -129,6 +129,11 @@ impl Accounts {
     }
 }
 
+/// By what part limits grow for a `slowdown`. A view may take twice its usual time anyway, and as much more as the machine takes.
+fn leeway_for(slowdown: f64) -> f64 {
+    (slowdown - 1.0) / 2.0
+}
+
 /// What one view has been given and has taken, in all its flows.
 #[derive(Default)]
 struct ViewUsage {
@@ -290,8 +295,7 @@ impl EpochBudget {
         accounts.by_view.entry(view).or_default().time += time;
         accounts.totals[usize::from(is_bulk)] += time;
         self.judge(accounts, view, task_time, now)?;
-        // A view may take twice its usual time anyway, and as much more as the machine takes.
-        accounts.leeway = (accounts.slowdown(view) - 1.0) / 2.0;
+        accounts.leeway = leeway_for(accounts.slowdown(view));
         self.judge(accounts, view, task_time, now)
     }
 
@@ -325,6 +329,9 @@ impl EpochBudget {
         let taken = task_time.max(*total / self.threads);
         let is_late = *elapsed + self.workload.puts_took > max_total;
         let is_at_fault = if is_bulk { taken > max_total / 2 } else { self.has_turned_costly(account, stretch) };
+        // A machine that has been slow for a while shows no slowdown, but its views take their usual time.
+        let is_as_usual = !is_bulk && !is_at_fault && account.growth().is_some_and(|growth| growth <= MAX_SLOWDOWN);
+        let stretch = if is_as_usual { 1.0 + leeway_for(MAX_SLOWDOWN) } else { stretch };
         let is_spent = taken > max_total.mul_f64(stretch) || is_late && is_at_fault;
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)

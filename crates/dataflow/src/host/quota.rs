@@ -99,7 +99,11 @@ impl TableCost {
         let (few, many) = if anchor.rows < sample.rows { (anchor, sample) } else { (sample, anchor) };
         if many.rows >= 2 * few.rows {
             let of_few = many.time.saturating_sub(few.time).mul_f64(few.rows as f64 / (many.rows - few.rows) as f64);
-            (self.fixed, self.anchor) = (few.time.saturating_sub(of_few), Some(sample));
+            // If the fewer rows took clearly longer, the machine's speed has changed between the two.
+            if 4 * few.time <= 5 * many.time {
+                self.fixed = few.time.saturating_sub(of_few);
+            }
+            self.anchor = Some(sample);
         } else if 8 * many.rows <= 9 * few.rows {
             // Against a time from before the machine slowed down, half the rows would seem to save nothing.
             self.anchor = Some(Sample { rows: anchor.rows, ..sample });

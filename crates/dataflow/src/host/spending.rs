@@ -87,8 +87,14 @@ impl Spending {
         self.0.lock().get(&view).map(|account| account.usual).unwrap_or_default()
     }
 
+    /// Notes what a view has done in an epoch. One with few changes says little of the next, and so only halves what is usual.
     pub(crate) fn set_usual(&self, view: RelationId, rows: u64, time: Duration) {
-        self.update(view, Duration::ZERO, |account| account.usual = Work { rows, time, bytes: 0 });
+        self.update(view, Duration::ZERO, |ViewSpending { usual, .. }| {
+            *usual = match rows < usual.rows / 2 {
+                true => Work { rows: usual.rows / 2, time: time.max(usual.time / 2), bytes: 0 },
+                false => Work { rows, time, bytes: 0 },
+            }
+        });
     }
 
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {

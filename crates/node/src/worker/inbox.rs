@@ -5,8 +5,8 @@
 //! and its capacity the memory. Much of an epoch's cost is fixed, so it asks for no data epoch before a write has to
 //! wait for either.
 //!
-//! If quotas have fallen meanwhile, a stream's last batches stay for the epoch after, as if they had been admitted later. So
-//! rows that turn costly make no two long epochs in a row. They stay only once, as they hold capacity that others may wait for.
+//! If quotas have fallen meanwhile, a stream's last batches stay for later epochs, as if they had been admitted later. So rows
+//! that turn costly make no two long epochs in a row. While capacity is short they stay only once, as others may wait for theirs.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
@@ -119,8 +119,9 @@ struct Entry {
     /// What a producer's batch took for granted, and whether that has ceased to hold.
     binding: Binding,
     is_outdated: bool,
-    /// Whether it goes into the next epoch whatever its quota, as it is awaited or has stayed once.
+    /// Whether it goes into the next epoch whatever its quota, as it is awaited; and whether it has stayed behind before.
     is_overdue: bool,
+    has_stayed: bool,
     permit: CapacityPermit,
     receipt: oneshot::Sender<Receipt>,
     admitted_at: Instant,
@@ -137,11 +138,12 @@ pub(super) enum Origin {
 
 impl Admitted {
     /// Takes all but the batches that [wait for](waiting_for) `paused` tables, and those after the last of their origin that `fits`.
-    fn take_except(&mut self, paused: &[RelationId], mut fits: Vec<bool>) -> Vec<Entry> {
+    fn take_except(&mut self, paused: &[RelationId], mut fits: Vec<bool>, has_capacity: bool) -> Vec<Entry> {
         let batches = self.entries.iter().map(|entry| (&entry.origin, &entry.batch));
         let (mut origins, are_paused) = (BTreeSet::from([&Origin::Statements]), waiting_for(paused, batches));
         for ((entry, fits), is_paused) in self.entries.iter_mut().zip(&mut fits).zip(are_paused).rev() {
-            origins.extend((replace(&mut entry.is_overdue, true) || *fits).then_some(&entry.origin));
+            let has_stayed = replace(&mut entry.has_stayed, true);
+            origins.extend((entry.is_overdue || has_stayed && !has_capacity || *fits).then_some(&entry.origin));
             *fits = origins.contains(&entry.origin) && !is_paused;
         }
         *self = Self { entries: take(&mut self.entries), ..Self::default() };
@@ -329,6 +331,7 @@ impl Inbox {
                 binding,
                 is_outdated: false,
                 is_overdue: false,
+                has_stayed: false,
                 permit,
                 receipt,
                 admitted_at: Instant::now(),
@@ -357,7 +360,8 @@ impl Inbox {
         }
         let is_last_chance = barrier.commit && state.next.entries.iter().any(|entry| entry.is_outdated);
         let is_due = barrier.data_epoch || is_last_chance || state.next.is_awaited && barrier.prepared.is_none();
-        let has_room = self.free_capacity.available_permits() > self.capacity / 2 && self.calls.load(Relaxed) == 0;
+        let has_capacity = self.free_capacity.available_permits() > self.capacity / 2;
+        let has_room = has_capacity && self.calls.load(Relaxed) == 0;
         let paused = if has_room && !is_last_chance { paused } else { &[] };
         let mut entries = Vec::new();
         if is_due {
@@ -365,7 +369,7 @@ impl Inbox {
                 true => vec![true; state.next.entries.len()],
                 false => self.credit_gate.still_fit(state.next.entries.iter().map(|entry| &entry.permit.rows)),
             };
-            entries = state.next.take_except(paused, fits);
+            entries = state.next.take_except(paused, fits, has_capacity);
         }
         (state.taken, state.taken_rows, state.taken_rates) = (barrier.epoch, BTreeMap::new(), self.inflow.rates());
         state.inbox_time = entries.first().map_or(Duration::ZERO, |oldest| oldest.admitted_at.elapsed());

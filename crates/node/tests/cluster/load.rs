@@ -348,7 +348,8 @@ async fn a_teams_views_at_twice_their_limit_leave_another_teams_fresh_whichever_
         let causes = BTreeSet::from_iter(views.iter().filter_map(|view| view.throttled_by.as_deref()));
         assert_eq!(causes, ["its owner's view_cpu_limit"].into());
         cluster.limit_the_team("unlimited").await;
-        cluster.assert_whole_within(180).await;
+        println!("fresh after {} s", cluster.seconds_until_fresh().await);
+        cluster.assert_whole_within(0).await;
     }
 }
 

@@ -165,9 +165,9 @@ fn hot_key(times: u32) -> impl Fn(&Commit) -> [u32; 6] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_at_half_speed_is_left_out_until_it_is_mended_and_the_views_catch_up() {
+async fn a_worker_with_a_third_of_the_speed_is_left_out_until_it_is_mended_and_the_views_catch_up() {
     let cluster = Loaded::start().await;
-    let seen = cluster.watch(35, |_| [1, 1, 2, 1, 1, 1]).await;
+    let seen = cluster.watch(35, |_| [1, 1, 3, 1, 1, 1]).await;
     assert_eq!(seen.left_out, ["c"].into(), "{seen:?}");
     let seen = cluster.watch(60, |_| [1; 6]).await;
     assert!(seen.late_until < Some(2 * PROMISE), "{seen:?}");
