@@ -487,7 +487,8 @@ async fn offsets(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
     let (mut batches, mut rows) = (stream::select_all(snapshot.read(read).await?), Vec::new());
     while let Some(batch) = batches.try_next().await? {
         for (row, &table) in batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate() {
-            if let Some(table) = snapshot.catalog().get(RelationId(table as u32)).filter(|it| it.sink.is_none())
+            if let Some(table) =
+                snapshot.catalog().get(RelationId(table as u32)).filter(|it| it.sink.is_none() && !it.is_staging)
                 && batch.column(1).as_string::<i32>().value(row) != Expiry::RETIRED_PRODUCER
             {
                 let producer = Type::Text.to_text(batch.column(1), row).and_then(text);

@@ -119,7 +119,19 @@ impl Audit {
         for offsets in self.stored((&commit, &catalog), &manifests, RelationId::OFFSETS, 0) {
             let (names, last) = (offsets.columns[1].as_string::<i32>(), offsets.columns[2].as_primitive::<Int64Type>());
             assert!(offsets.weights.iter().all(|&weight| weight == 1), "a producer has two offsets");
-            (0..offsets.len()).for_each(|row| self.ledger.offset_committed(names.value(row), last.value(row) as usize));
+            for (row, &table) in offsets.columns[0].as_primitive::<Int64Type>().values().iter().enumerate() {
+                let table = RelationId(table as u32);
+                match catalog.get(table).filter(|it| it.is_staging) {
+                    // A load of the workload has one part.
+                    Some(staging) if staging.key().is_empty() => {
+                        let stored = self.stored((&commit, &catalog), &manifests, table, 0);
+                        let rows: i64 = stored.iter().map(|it| it.weights.iter().sum::<i64>()).sum();
+                        assert_eq!(rows, last.value(row), "the rows of a load, and its offset");
+                    }
+                    Some(_) => {}
+                    None => self.ledger.offset_committed(names.value(row), last.value(row) as usize),
+                }
+            }
         }
         self.ledger.check_catalog(&catalog);
         let last = self.latest();
