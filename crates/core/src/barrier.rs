@@ -133,6 +133,8 @@ pub struct EpochReport {
     pub held_back: BTreeMap<RelationId, Duration>,
     /// For how long the epoch has had each of its cores, on average. Waits for the store and for peers don't count.
     pub processor_time: Duration,
+    /// The rows that its flows have read.
+    pub flow_rows: u64,
     /// The seconds that the rows which it admitted are reckoned to take.
     pub cost: f64,
     /// The part of that for rows within their tables' steady rates.

@@ -580,9 +580,7 @@ impl LiveGeneration {
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
         for (worker, report) in reports.iter().enumerate() {
-            let part = contents.parts.entry(worker).or_default();
-            part.time += report.busy_time;
-            part.is_retrying |= report.is_retrying;
+            contents.parts.entry(worker).or_default().add_epoch(report);
             contents.backlog = contents.backlog.max(report.backlog);
         }
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();

@@ -3,12 +3,14 @@
 //! > A worker is left out only while commits wait for it alone, and only to warm second homes. It goes at once if it is known to be
 //! > slower for the same work. Otherwise it goes once commits have been late for ten seconds, and only one worker in five minutes does.
 //!
-//! [Starvation](super::starvation) shows a slow machine for certain. Times alone can't tell one from the owner of a hot key, whose load
+//! [Starvation](super::starvation) shows a slow machine for certain. Times can't always tell one from a worker with costly rows, whose load
 //! would only move to a neighbour. So they count only when the promise is broken already, and their mistakes can't spread. They are
 //! those of whole commits, so no large write is cut short. [Narrow links](super::narrow_links) and [slow uploads](super::slow_uploads),
 //! which may let no epoch end, are judged within one that is overdue. See `journal/slow-workers.md`.
 
 use std::time::Duration;
+
+use seamline_core::EpochReport;
 
 use super::stall::NOTABLE_WAIT;
 use crate::LinkId;
@@ -31,8 +33,20 @@ pub(crate) struct Part {
     /// Its epochs, less their waits for peers, and its upload.
     pub(crate) time: Duration,
     pub(crate) store_wait: StoreWait,
+    /// The part of that time that it has computed for, and the rows that its flows have read.
+    processor_time: Duration,
+    flow_rows: u64,
     /// Whether its requests to the store have been failing, which is for the probes to judge.
-    pub(crate) is_retrying: bool,
+    is_retrying: bool,
+}
+
+impl Part {
+    pub(crate) fn add_epoch(&mut self, report: &EpochReport) {
+        self.time += report.busy_time;
+        self.processor_time += report.processor_time.min(report.busy_time);
+        self.flow_rows += report.flow_rows;
+        self.is_retrying |= report.is_retrying;
+    }
 }
 
 /// How long a commit has taken, as of its proposal.
@@ -127,16 +141,46 @@ impl Slowness {
 }
 
 /// The slowest member, and by how much it has taken longer than the next. What the store would have made any worker wait for the same
-/// requests doesn't count against it, so a store that is slow for all is nobody's fault.
+/// requests doesn't count against it, so a store that is slow for all is nobody's fault. Nor does its time for the rows that it has had
+/// beyond the median worker's, as the owner of a hot key does.
 fn slowest(parts: &[(LinkId, Part)]) -> Option<(LinkId, Duration)> {
     let mut latencies = Vec::from_iter(parts.iter().map(|(_, part)| part.store_wait.latency));
     latencies.sort();
     let usual_latency = latencies[(parts.len() - 1) / 2].mul_f64(LATENCY_SPREAD);
-    let own_time = |Part { time, store_wait, is_retrying, .. }: &Part| {
+    let mut rows = Vec::from_iter(parts.iter().map(|(_, part)| part.flow_rows));
+    rows.sort_unstable();
+    let usual_rows = rows[(parts.len() - 1) / 2];
+    let own_time = |Part { time, store_wait, processor_time, flow_rows, is_retrying }: &Part| {
+        let extra_share = flow_rows.saturating_sub(usual_rows) as f64 / (*flow_rows).max(1) as f64;
+        let time = time.saturating_sub(processor_time.mul_f64(extra_share));
         let excused = store_wait.time.mul_f64(usual_latency.div_duration_f64(store_wait.latency).min(1.0));
         if *is_retrying { Duration::ZERO } else { time.saturating_sub(excused) }
     };
     let (slowest, its_part) = parts.iter().max_by_key(|(_, part)| own_time(part))?;
     let next = parts.iter().filter(|(worker, _)| worker != slowest).map(|(_, part)| own_time(part)).max()?;
     Some((*slowest, own_time(its_part) - next))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the last of three workers is found to be the cause, if it takes 4 s for so many `rows`, and the others 1 s for 100.
+    fn is_the_cause(rows: u64) -> bool {
+        let part = |seconds, flow_rows| {
+            let time = Duration::from_secs(seconds);
+            Part { time, processor_time: time, flow_rows, ..Part::default() }
+        };
+        let mut slowness = Slowness::default();
+        for _ in 0..10 {
+            let parts = (0..).map(LinkId).zip([part(1, 100), part(1, 100), part(4, rows)]).collect();
+            slowness.observe(Timing { is_late: true, gap: Duration::from_secs(4), parts });
+        }
+        slowness.cause().is_some() || slowness.has_awaited(LinkId(2))
+    }
+
+    #[test]
+    fn a_worker_that_takes_longer_for_having_more_rows_is_not_the_cause() {
+        assert_eq!([100, 120, 250, 400].map(is_the_cause), [true, true, false, false]);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,9 +48,9 @@ impl std::ops::AddAssign for FlowWork {
     }
 }
 
-/// Each view's account, since this worker started. Clones share them.
+/// Each view's account since this worker started, and the rows that all flows have read in epochs. Clones share them.
 #[derive(Clone, Default)]
-pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>);
+pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>, Arc<AtomicU64>);
 
 struct ViewSpending {
     /// As of `at`.
@@ -65,6 +66,11 @@ impl Spending {
     pub fn read(&self) -> BTreeMap<RelationId, Spent> {
         let now = Instant::now();
         self.0.lock().iter().map(|(&view, it)| (view, aged(it.spent, now - it.at))).collect()
+    }
+
+    /// The rows that all flows have read in epochs.
+    pub fn flow_rows(&self) -> u64 {
+        self.1.load(Relaxed)
     }
 
     /// All the processor time that a view has taken.
@@ -98,6 +104,7 @@ impl Spending {
     }
 
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
+        self.1.fetch_add(work.maintenance.rows, Relaxed);
         let time = work.backfill.time + work.maintenance.time;
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
     }

@@ -211,12 +211,14 @@ impl WorkerAssignment {
             let has_prepared = prepared.is_some();
             let writes = prepared.into_iter().chain(self.inbox.take(&barrier, &dataflow.paused_tables())).collect();
             let (began, time_before) = (Instant::now(), host.foreground.time_per_core());
+            let rows_before = host.spending.flow_rows();
             let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
                 self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
             }
             let mut sealed = sealed?;
             sealed.report.processor_time = host.foreground.time_per_core().saturating_sub(time_before);
+            sealed.report.flow_rows = host.spending.flow_rows() - rows_before;
             sealed.report.verdict = has_prepared.then(|| sealed.outcomes.remove(0).map(drop));
             self.inbox.set_quotas(dataflow.quotas());
             self.inbox.complete(&mut sealed.report);
