@@ -1,5 +1,7 @@
 # Shedding: who is late when the load no longer fits
 
+**Since replaced** by [one rule for overload](overload.md).
+
 ## The problem
 
 Admission can't foresee a machine that slows down, or [views that grow dearer](five-seconds.md#runs-to-their-end). All views of the busy tables then fell behind together, and nothing could take a ready view back.

@@ -32,12 +32,13 @@ Each cell has the peak staleness of any view, the seconds for which one was late
 | a hot key, 2 times | **162, 157,** 2 | 92, 87, 0 | 92, 87, 2 |
 | a hot key, 3 times | 180, 175, 0 | 180, 175, 0 | 180, 175, 2 |
 
-## Chosen
+## The first attempt
+
+It was held back until [overload](overload.md) no longer shed views, and until it had an answer for a worker that is paused. [Starvation](#starvation) is that answer.
 
 A worker goes once commits have been late for 10 s, it alone is the cause, its second homes are warm, and no other has gone for slowness in five minutes (`control/leader/slowness.rs`). Otherwise the operator is told.
 
 - **Weights are deleted.** They win at half speed, lose with a hot key, and beside readings add only late time. From a third of the speed on they never act, as views are shed first and the epochs then look harmless.
-  So a commit also counts as late if views trail for the load.
 - **The reading of links is kept, as it clearly wins.** Without it a narrow link stops the cluster, and nobody can say whose it is. It is also the detector that erred on 120 machines, so it now only names a cause:
   a commit must have waited for 4 s, where it was 1 s, and the limits on second homes and on five minutes apply. It has not run on many machines since.
 - **The reading of uploads is kept on the same terms.** It was deleted at first, as times show slow uploads too, if later. But in seed 6000018 each epoch made many uploads in turn, and was given up for a drop
@@ -57,9 +58,39 @@ A worker goes once commits have been late for 10 s, it alone is the cause, its s
 The count of late commits lasts until partitions move, as a slow worker's epochs may be given up. At first each generation began it afresh, and the columns *times only* and *the rule* are from then.
 The first table was not measured again with the final code.
 
+## Starvation
+
+The reading of pauses was quick and sometimes wrong. The rule of ten seconds is safe and slow. What the first lacked is a measure that a worker's own work can't move.
+
+| option | why not |
+| --- | --- |
+| Keep the late sleeps, and require that commits wait for that worker alone | The worker that takes the `CREATE`s is both late to wake and awaited. |
+| Each epoch's time on cores against its threads' processor time | The worker's other threads take the cores from those, so a busy worker seems starved again. |
+| A probe that computes | It competes with a busy worker's threads, and not with an idle witness's. |
+| **The processor time of the whole process, over the time for which its tasks have the executor's cores** | chosen |
+
+It rides on the report that workers send twice a second, so the task that slept is gone. A worker is compared with the slowest of the others, and not with their median: among 120 processes on crowded cores, one is
+always well below the median. The price is that two workers which are starved together both stay.
+
+A worker that is left out has no work, and so no reading. It keeps a core busy for 0.2 s of each 0.5 until it has recovered. At first it was compared with the slowest member then too; one member's low readings let it back three times in 180 s.
+
+Six workers at half of capacity on the virtual clock, of which one is slow for 180 s:
+
+| | most staleness, s | late for, s | new generations |
+| --- | --: | --: | --: |
+| paused for half of the time | **3.8** | 0 | 1 |
+| paused for four fifths | **4.3** | 0 | 1 |
+| a processor that is 3 times slower, which only the rule of ten seconds sees | 12.4 | 68 | 6 |
+| 5 times slower: the same as four fifths, without the reading | 19.6 | 121 | 6 |
+| all six 3 times slower for 60 s, which is what no rule at all would give | 25.8, and rising | 52 | 0 |
+| rows of one partition 3 times dearer, for 150 s | 129 | 141 | 4 |
+
+In the second table above, the first attempt had 52 and 181 s for processors that are 3 and 5 times slower. That gain is from holding back writers in place of shedding, and from budgets that allow for a slow machine.
+
 ## What is still wrong
 
-- **A slow worker returns to a whole share.** In the second table, the first eviction came after 21 to 27 s, and views caught up. Most of the late time follows the return: views overran their own budgets, or
-  the writers were held back with no backlog on record. No commit then counts as late.
-- **At a fifth of the speed every view overruns its own budget at once,** and trails. The epochs are then quick, so nobody is the cause. That was so before.
-- A worker that passes its probes and lets no epoch end is never left out, unless its links or uploads are the cause.
+- **A worker with a slow processor returns to a whole share,** as nothing shows that while it is idle. Each return costs another ten seconds of lateness, until its probation has doubled a few times.
+- **Costly rows look like a slow processor.** Time for more rows than the median worker's is excused, but time for dearer ones is not. So one worker in five minutes can go for them, once views are late.
+  In the last row above that does harm: two views overrun their budgets on the next owner, and don't catch up.
+- The simulation has no executor, so starvation is tested only on the virtual clock and in the leader's stories.
+- A worker that passes its probes and lets no epoch end is never left out, unless it is starved, or its links or uploads are the cause.

@@ -1,5 +1,7 @@
 # Standing loads, and where the time goes near capacity
 
+Shedding, and with it the standing loads, have **since been replaced** by [one rule for overload](overload.md).
+
 All real runs had two to four cores of a 32-core VM whose others were full of compilers. They shared its disk, and its speed varied by half.
 
 ## A finite load, or an endless one

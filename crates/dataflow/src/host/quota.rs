@@ -199,7 +199,7 @@ impl Quotas {
             let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.backpressured.get(&table));
             let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / BACKPRESSURED_DIVISOR);
             let share_per_row = self.seconds(table, 1) / DATA_EPOCH_TIME.as_secs_f64();
-            let steady_rows = (self.steady_limit / self.seconds(table, 1)) as u64;
+            let steady_rows = too_many.map_or((self.steady_limit / self.seconds(table, 1)) as u64, |_| 0);
             (table, Quota { rows: rows.max(1), steady_rows, share_per_row, is_backpressured: too_many.is_some() })
         };
         self.readers.keys().map(quota).collect()
@@ -333,7 +333,7 @@ mod tests {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
         quotas.backpressured.insert(TABLE, 1000);
-        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, is_backpressured: true, .. }));
+        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, steady_rows: 0, is_backpressured: true, .. }));
     }
 
     #[test]

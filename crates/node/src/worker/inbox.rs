@@ -189,10 +189,6 @@ impl Inbox {
     }
 
     pub(super) fn set_quotas(&self, quotas: BTreeMap<RelationId, Quota>) {
-        quotas
-            .iter()
-            .filter(|(_, quota)| quota.is_backpressured)
-            .for_each(|(&table, _)| self.inflow.forget_rate(table));
         self.credit_gate.set(quotas, self.inflow.rates());
     }
 

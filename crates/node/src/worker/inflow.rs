@@ -197,11 +197,6 @@ impl Inflow {
         }
         rates
     }
-
-    /// Forgets a table's rates, which have proved too much for its views.
-    pub(super) fn forget_rate(&self, table: RelationId) {
-        self.0.lock().tables.entry(table).and_modify(|it| it.producers.values_mut().for_each(|it| it.rates = [0.0; 2]));
-    }
 }
 
 impl Drop for Waiting<'_> {
