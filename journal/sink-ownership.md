@@ -27,6 +27,9 @@ These options were weighed, and not built:
 
 ## The sink to PostgreSQL
 
-It lacks this cause. It takes only an empty table whose lock is free, and each connection's first commit deletes the other sinks' records, which stops them before they write.
-A test now shows that for a restored backup, with the original up and down. Two sinks see each other's records only if they use the same `seamline_sinks`, which follows the user's `search_path`.
+It takes only an empty table whose lock is free, and each connection's first commit deletes the other sinks' records, which stops them before they write. That still let a staging cluster take production's table,
+while that was empty and production restarted. Now a record's id ends in its cluster's tag, and any other record takes `take_over`. A new column would have needed the ownership of `seamline_sinks`, which an admin may have kept.
+
+Two sinks see each other's records only if they use the same `seamline_sinks`, which follows the user's `search_path`. The catalog shows whether another schema has one, and whether its users can write to the table. If so, `CREATE SINK` asks for `take_over`.
+A mark on the table itself would be exact, but a comment or a trigger needs rights that a sink's user may lack. Keeping `seamline_sinks` in the table's schema needs the right to create there, and misses the existing sinks.
 Reading other schemas' tables of that name was rejected, as their owners could have code run as the sink's user.

@@ -225,7 +225,7 @@ def test_of_sinks_that_are_created_at_once_for_one_table_one_runs(small, receive
     until(lambda: small.value("SELECT count(*) FROM seamline.sinks WHERE state = 'running'") == 3, "one runs for each table")
 
 
-def test_a_table_is_not_taken_from_the_sink_of_another_cluster_while_that_runs(launch, receiver):
+def test_a_table_is_not_taken_from_the_sink_of_another_cluster_unasked(launch, receiver):
     first, second = launch(workers=1), launch(workers=1)
     first.sql("CREATE TABLE t (id int)", sink(receiver, "report", "t"))
     second.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (2)")
@@ -233,13 +233,35 @@ def test_a_table_is_not_taken_from_the_sink_of_another_cluster_while_that_runs(l
     with refused("22023", "another sink writes"):
         second.sql(sink(receiver, "report", "t"))
     first.kill()
-    second.sql(sink(receiver, "report", "t"))
+    with refused("22023", "a sink of another cluster"):
+        second.sql(sink(receiver, "report", "t"))
+    second.sql(sink(receiver, "report", "t", take_over="true"))
+    assert "take_over" not in second.value("SHOW CREATE SINK report")
     await_equal(second, receiver, "report", "t")
     second.kill()
     first.start()
     await_down(first, "taken over")
     assert receiver.sql("TABLE report") == [(2,)]
     second.start()
+
+
+def test_a_table_is_not_taken_from_a_sink_whose_user_has_its_records_elsewhere(launch, receiver):
+    """A user who can't write to a table is no rival, whatever tables it has."""
+    first, second = launch(workers=1), launch(workers=1)
+    receiver.guest().close()
+    receiver.sql("CREATE TABLE report (id int); CREATE TABLE own (id int); GRANT ALL ON report TO guest")
+    receiver.sql("GRANT CREATE ON DATABASE app TO guest")
+    url = f"postgresql://guest:guest@127.0.0.1:{receiver.port}/app"
+    with psycopg.connect(url, autocommit=True) as guest:
+        guest.execute("CREATE SCHEMA guest")
+    first.sql("CREATE TABLE t (id int)", sink(receiver, "report", "t", table="public.report", url=url))
+    first.kill()
+    second.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (2)", sink(receiver, "own", "t"))
+    with refused("22023", "recorded in guest.seamline_sinks"):
+        second.sql(sink(receiver, "report", "t"))
+    first.start()
+    patiently(first.sql, "INSERT INTO t VALUES (1)")
+    await_equal(first, receiver, "report", "t")
 
 
 def test_a_sink_that_is_dropped_and_created_anew_leaves_each_row_once(small, receiver):

@@ -12,6 +12,9 @@ use seamline_core::{Error, Result, SqlState};
 /// What is shown in place of a secret.
 const MASK: &str = "********";
 
+/// The option of `CREATE SINK` that takes a topic or a table from another sink.
+pub const TAKE_OVER: &str = "take_over";
+
 /// A table with its source, ready to be created.
 pub struct Defined {
     /// The table.
@@ -109,6 +112,12 @@ impl Options {
             found.ok_or_else(|| invalid(format!("the option \"{name}\" must be one of: {}", choices.join(", "))))
         };
         self.text(name).map(chosen).transpose()
+    }
+
+    /// The value of [`TAKE_OVER`]. It is not shown, or a dump of this cluster would take its sinks' destinations from it.
+    pub fn takes_over(&mut self) -> Result<bool> {
+        let given = self.hidden(TAKE_OVER).map_or(Ok(false), |value| value.to_ascii_lowercase().parse());
+        given.map_err(|_| invalid(format!("the option \"{TAKE_OVER}\" must be one of: true, false")))
     }
 
     /// Whether any [`Self::secret`] was given.

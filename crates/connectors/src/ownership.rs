@@ -19,6 +19,11 @@ pub fn tag(owner: &str) -> String {
     format!("{:016x}", hasher.finish())
 }
 
+/// A short name for the cluster that is a sink's `owner`. Receivers keep it, so it is the same in every release.
+pub fn cluster_tag(owner: &str) -> String {
+    format!("{:08x}", crc32fast::hash(owner.as_bytes()))
+}
+
 /// Whether `catalog` has another cluster's source that is yet to be detached. Not if the store can't say.
 pub async fn awaits_detaching(catalog: &Catalog, vault: &Vault) -> bool {
     let sources = catalog.iter().filter_map(|(_, table)| table.source.as_deref());

@@ -17,8 +17,8 @@ use seamline_sql::{Field, Type};
 use tokio_util::sync::CancellationToken;
 
 use super::format::SinkFormat;
-use super::ownership::{TAKE_OVER, Writer, option, sinks_to};
-use super::settings::{Signature, SinkSettings, cluster_tag};
+use super::ownership::{Writer, option, sinks_to};
+use super::settings::{Signature, SinkSettings};
 use super::topic::{Ranges, Topic};
 use crate::kafka::brokers::{Complaints, TIMEOUT, connect};
 use crate::kafka::define::CONNECTOR;
@@ -26,7 +26,8 @@ use crate::kafka::registry::Registry;
 use crate::kafka::settings::Settings as Connection;
 use crate::kafka::share::MIN_FETCH_BYTES;
 use crate::kafka::thread;
-use crate::options::{Options, invalid};
+use crate::options::{Options, TAKE_OVER, invalid};
+use crate::ownership::cluster_tag;
 use crate::vault::Vault;
 
 /// The options that a sink shares with a table: those that are shown, and those that are not.
@@ -52,11 +53,7 @@ pub async fn define(sink: &mut Relation, mut options: Options, catalog: &Catalog
     let format = options.choice("format", &["json", "upsert-json", "avro", "upsert-avro"])?;
     let registry = format.filter(|it| it.ends_with("avro")).map(|_| Registry::new(&mut options)).transpose()?;
     options.required(Sink::PRIMARY_KEY)?;
-    // It is not shown, or a dump of this cluster would take the topic from it.
-    let takes_over = match options.hidden(TAKE_OVER).map(|value| value.to_ascii_lowercase().parse()) {
-        Some(Err(_)) => return Err(invalid(format!("the option \"{TAKE_OVER}\" must be one of: true, false"))),
-        given => given == Some(Ok(true)),
-    };
+    let takes_over = options.takes_over()?;
     options.no_more()?;
     let (has_secrets, settings, owner) = (options.has_secrets(), Secret(String::new()), vault.owner().await?);
     let cluster = cluster_tag(&owner);

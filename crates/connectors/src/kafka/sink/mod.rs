@@ -35,9 +35,10 @@ use self::checkpoint::Checkpoint;
 pub use self::define::define;
 use self::producer::BatchBytes;
 use self::sender::Sender;
-use self::settings::{SinkSettings, cluster_tag};
+use self::settings::SinkSettings;
 use super::thread;
 use crate::job::{DOWN, Job, RETRY_AFTER, contained, panicked};
+use crate::ownership::cluster_tag;
 use crate::sink::{Destination, RETENTION, session};
 
 /// How many times in the span of the retention an idle sink stores its position.

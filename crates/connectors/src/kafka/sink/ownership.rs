@@ -12,10 +12,8 @@ use seamline_core::{Catalog, Result, SqlState};
 use super::settings::{Signature, SinkSettings};
 use super::topic::Found;
 use crate::kafka::define::CONNECTOR;
+use crate::options::TAKE_OVER;
 use crate::vault::Vault;
-
-/// The option of `CREATE SINK` that takes a topic from another sink.
-pub const TAKE_OVER: &str = "take_over";
 
 /// The sink that has sent a message.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

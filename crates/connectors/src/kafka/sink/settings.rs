@@ -24,11 +24,6 @@ pub struct SinkSettings {
     pub cluster: String,
 }
 
-/// A short name for the cluster that is a sink's `owner`.
-pub fn cluster_tag(owner: &str) -> String {
-    format!("{:08x}", crc32fast::hash(owner.as_bytes()))
-}
-
 /// A sink's id, which its messages carry. Of two sinks that meet in a topic, the older always gives way, or each would undo the
 /// other's messages for ever.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,7 +4,11 @@
 //!
 //! A sink's connection holds an advisory lock on its table for as long as it lasts. Between connections, its record in the
 //! receiver names the table. Dropping a sink doesn't reach the receiver, so a new sink may take over an empty table whose
-//! lock is free, unless the record is that of a sink in this catalog.
+//! lock is free, if the record's id ends in this cluster's tag and is that of no sink in this catalog. Another cluster's sink
+//! may only be disconnected, and so its table takes `take_over`.
+//!
+//! So does a table that a sink could write to whose records are in another schema. Those are never read, as their owner could have
+//! code run as this sink's user.
 //!
 //! `CREATE SINK` only adds a record, since it may yet fail. The first transaction of a sink's connection deletes the table's
 //! other records, which stops their sinks for good.
@@ -18,8 +22,8 @@ use std::sync::Arc;
 use super::Settings;
 use super::layout::Layout;
 use super::statements::{self, POSITIONS};
-use crate::options::{Options, invalid};
-use crate::ownership::tag;
+use crate::options::{Options, TAKE_OVER, invalid};
+use crate::ownership::{cluster_tag, tag};
 use crate::postgres::connection::{Connection, Purpose, for_client, within};
 use crate::postgres::path::{on_trusted_path, on_users_path};
 use crate::postgres::settings::Database;
@@ -43,9 +47,11 @@ pub async fn define(
     for option in Sink::COLUMN_OPTIONS {
         options.text(option);
     }
+    let takes_over = options.takes_over()?;
     options.no_more()?;
     let (owner, number) = (vault.owner().await?, rand::random::<u64>());
-    let (id, session) = (format!("{}_{number:016x}", sink.name), format!("{}{number:016x}", session_prefix(&owner)));
+    let id = format!("{}_{number:016x}{}", sink.name, id_suffix(&owner));
+    let session = format!("{}{number:016x}", session_prefix(&owner));
     let advice = " until its drop is committed: put a FLUSH before this statement";
     let others = catalog.iter().map(|(_, other)| (other, "")).chain(dropped.iter().map(|other| (other, advice)));
     let others = Vec::from_iter(others.filter_map(|(other, advice)| {
@@ -60,9 +66,13 @@ pub async fn define(
             (qualified(&mut connection, &name).await?, qualified(&mut connection, POSITIONS).await?);
         let settings = Settings { database, table, positions, id, session };
         let sealed = vault.seal(&settings, settings.database.has_password())?;
+        let is_new = connection.query(&statements::exists(&settings.table)).await?.is_empty();
         connection.query(&statements::begin_claim(&settings, sink, &key)).await?;
         check_trusted(&mut connection, &settings).await?;
         claim(&mut connection, &settings, sink, &others, &owner).await?;
+        if !takes_over && !is_new {
+            check_abandoned(&mut connection, &settings, &owner).await?;
+        }
         Layout::read(&mut connection, &settings.table, sink, catalog).await?;
         connection.query(&statements::commit_claim(&settings)).await.map(|_| sealed)
     };
@@ -97,6 +107,30 @@ async fn claim(
         return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
     }
     Ok(())
+}
+
+/// Fails if the table may be that of another cluster's sink.
+async fn check_abandoned(connection: &mut Connection, settings: &Settings, owner: &str) -> Result<()> {
+    let (table, holders) = (&settings.table, connection.column(&statements::holders(settings)).await?);
+    if let Some(id) = holders.iter().find(|id| !id.ends_with(&id_suffix(owner))) {
+        return Err(invalid(format!(
+            "{table} belongs to a sink of another cluster or an earlier release (\"{id}\" in {}); name another table, or add \
+             {TAKE_OVER} = 'true' to take it, and stop that sink for good",
+            settings.positions
+        )));
+    }
+    match connection.column(&statements::rival_positions(settings)).await?.pop() {
+        None => Ok(()),
+        Some(theirs) => Err(invalid(format!(
+            "{table} may belong to a sink that is recorded in {theirs}, whose users can write to it too. If no row there has it \
+             as its target, or once those rows are deleted, add {TAKE_OVER} = 'true'"
+        ))),
+    }
+}
+
+/// How the ids of one cluster's sinks end.
+fn id_suffix(owner: &str) -> String {
+    format!("@{}", cluster_tag(owner))
 }
 
 /// Takes the table's lock, until the connection ends.

@@ -439,6 +439,23 @@ pub fn holders(Settings { table, positions, .. }: &Settings) -> String {
     )
 }
 
+/// Returns the other schemas' tables of positions whose owner, or a user who may write there, could also write to the table.
+pub fn rival_positions(Settings { table, positions, .. }: &Settings) -> String {
+    format!(
+        "SELECT p.relnamespace::regnamespace || '.{POSITIONS}' FROM pg_class p
+        WHERE p.relname = '{POSITIONS}' AND p.relkind = 'r' AND p.relpersistence <> 't' AND p.oid <> {} AND EXISTS (
+            SELECT FROM pg_roles r, {} t WHERE has_table_privilege(r.oid, t.oid, 'INSERT')
+                AND (r.oid = p.relowner OR r.rolcanlogin AND NOT r.rolsuper AND has_table_privilege(r.oid, p.oid, 'UPDATE')))",
+        oid(positions),
+        overlapping(table)
+    )
+}
+
+/// Returns a row if there is such a table.
+pub fn exists(table: &str) -> String {
+    format!("SELECT WHERE to_regclass({}) IS NOT NULL", escape_literal(table))
+}
+
 /// Returns the processes of the connections that hold the table's lock and whose names have this `prefix`, but for the `spared`.
 pub fn dropped_sessions(table: &str, prefix: &str, spared: &[&str]) -> String {
     format!(
