@@ -50,6 +50,8 @@ TYPES = {
     "numeric[]": ["'{1.5,NULL,-200}'"],
     "timestamp(3)[]": ["'{2026-05-01}'"],
 }
+#: The arrays for which no option can declare a placeholder.
+UNDECLARED_ARRAYS = ["uuid[]", "double precision[]", "numeric[]", "timestamp(3)[]"]
 #: A value of each type that is `text` here.
 AS_TEXT = {
     "time": "'23:59:59.000001'",
@@ -119,8 +121,12 @@ DECLARED = {
     ],
     ids=["defaults", "flattened", "without-schemas", "strings"],
 )
-def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, settings, options, as_text):
-    """Each column is named after its type. The rows 3 and 13 have the large values, and 4 and 14 have only NULLs."""
+@pytest.mark.parametrize("is_full", [False, True], ids=["default identity", "full identity"])
+def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, settings, options, as_text, is_full):
+    """Each column is named after its type. The rows 3 and 13 have the large values, and 4 and 14 have only NULLs.
+
+    Under the default replica identity, an array without a placeholder is empty instead, as its null would be rejected.
+    """
     samples = TYPES | {type: [value] for type, value in as_text.items()}
     samples.get("point", []).append("'(1,-2.5)'")
 
@@ -133,23 +139,31 @@ def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, s
             upstream.sql(f"INSERT INTO t VALUES ({first + row}, 0, {values})")
         upstream.sql(f"INSERT INTO t (id) VALUES ({first + 3})")
 
+    def declared(type):
+        return type if is_full or type not in UNDECLARED_ARRAYS else f"{type} NOT NULL DEFAULT '{{}}'"
+
     # As a number of microseconds, an interval has no days.
     printed = [f'"{type}"::text' for type in samples if type != "interval"]
     compared = ", ".join(["id", "n", '"interval"', *printed])
 
-    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})")
+    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(declared)})")
     insert(1)
     # The arrays that may be null here aren't large, or have a placeholder.
-    options = options | {"replica_identity": "full"}
+    options = options | (
+        {"replica_identity": "full"} if is_full else {"text_arrays": "text[]", "integer_arrays": "integer[]"}
+    )
     start(columns(lambda type: "text" if type in as_text else type.replace("(3)", "")), settings, **options)
     await_equal(cluster, upstream, compared)
 
     insert(11)
     upstream.sql("UPDATE t SET n = 1", "DELETE FROM t WHERE id = 2")
-    upstream.sql('UPDATE t SET "text" = NULL, "integer[]" = NULL, "numeric[]" = NULL WHERE id = 13')
+    upstream.sql('UPDATE t SET "text" = NULL, "integer[]" = NULL, "numeric[]" = DEFAULT WHERE id = 13')
     await_equal(cluster, upstream, compared)
 
-    upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+    # Nothing ties a flattened row to the deletion of its old key.
+    if is_full or settings == FLATTENED:
+        upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
+        cluster.sql("ALTER TABLE t SET (replica_identity = 'full')")
     upstream.sql("UPDATE t SET id = id + 100", "UPDATE t SET n = 2")
     await_equal(cluster, upstream, compared)
 
@@ -157,15 +171,19 @@ def test_a_table_of_the_common_types_equals_upstream(upstream, start, cluster, s
 @pytest.mark.parametrize(
     "settings, format", [({}, "debezium-avro"), (FLATTENED, "upsert-avro")], ids=["events", "flattened"]
 )
-def test_the_common_types_arrive_through_confluents_avro_converter(stack, upstream, start, cluster, settings, format):
+@pytest.mark.parametrize("identity", [{}, {"replica_identity": "full"}], ids=["default identity", "full identity"])
+def test_the_common_types_arrive_through_confluents_avro_converter(
+    stack, upstream, start, cluster, settings, format, identity
+):
     samples, url = TYPES | {type: [value] for type, value in AS_TEXT.items()}, stack.enter_context(Registry()).url
 
     def columns(type_of):
         return "id int PRIMARY KEY, n int, " + ", ".join(f"c{n} {type_of(type)}" for n, type in enumerate(samples))
 
-    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({columns(str)})", "INSERT INTO t VALUES (9)")
+    theirs = columns(lambda type: type if identity or "[]" not in type else f"{type} NOT NULL DEFAULT '{{}}'")
+    upstream.sql("CREATE TYPE mood AS ENUM ('calm')", f"CREATE TABLE t ({theirs})", "INSERT INTO t VALUES (9)")
     declared = columns(lambda type: "text" if type in AS_TEXT else type.replace("(3)", ""))
-    options = {"replica_identity": "full", "time_unit": f"c{[*samples].index('interval')}=us"}
+    options = identity | {"time_unit": f"c{[*samples].index('interval')}=us"}
     start(declared, settings | {"converter.schema.registry.url": url}, format=format, schema_registry=url, **options)
     for id in range(4):
         upstream.sql(f"INSERT INTO t VALUES ({id}, 0, {', '.join(it[id % len(it)] for it in samples.values())})")

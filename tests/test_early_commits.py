@@ -133,6 +133,33 @@ def test_a_string_truncates_only_rows_that_it_has_read_or_written(launch, key):
         assert contents(cluster) == before, start
         told = run(cluster, [*statements, "FLUSH", "SELECT * FROM done, q", "TRUNCATE q"], "INSERT INTO q VALUES (9)")
         assert (told, cluster.sql("SELECT k FROM q WHERE k = 9")) == ("40000", [(9,)]), start
+        cluster.sql(TABLES.format(key))
+        told = run(cluster, [*statements, "FLUSH", "SELECT * FROM done, q", "TRUNCATE q"], "FLUSH")
+        assert isinstance(told, list) and not cluster.sql("SELECT * FROM q"), (start, told)
+
+
+@pytest.mark.parametrize("own", ["INSERT INTO p VALUES (2, 2, 2)", "ALTER TABLE p ALTER m TYPE bigint"])
+def test_a_read_by_a_keys_prefix_conflicts_only_with_its_own_rows(cluster, own):
+    for read in "t = 1", "t = 1 AND k > 0", "t = 1 AND n > 0", "t = 1 AND n = 1", "t IN (1, 3)", "t < 2":
+        for other, conflicts in ("99, 99, 99", False), ("1, 9, 1", True):
+            cluster.sql(
+                "DROP TABLE IF EXISTS p, log CASCADE",
+                "CREATE TABLE p (t int, k int, n int, m int, PRIMARY KEY (t, k)); CREATE TABLE log (n int)",
+                "INSERT INTO p VALUES (1, 1, 1), (1, 3, 3); CREATE MATERIALIZED VIEW v AS SELECT t, k FROM p",
+            )
+            statements = [f"SELECT * FROM p WHERE {read}", own, "INSERT INTO log VALUES (1)"]
+            told = run(cluster, statements, f"INSERT INTO p VALUES ({other})")
+            assert told in ("40000", "40001") if conflicts else isinstance(told, list), (read, told)
+            assert cluster.value("SELECT count(*) FROM log") == (0 if conflicts else 1)
+
+
+def test_a_rollback_says_that_it_does_not_undo_what_a_flush_has_committed(cluster):
+    cluster.sql("CREATE TABLE t (n int)")
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO t VALUES (1); BEGIN; FLUSH; INSERT INTO t VALUES (2)")
+        with refused("0A000", "not undone"):
+            connection.execute("ROLLBACK")
+    assert cluster.sql("SELECT * FROM t") == [(1,)]
 
 
 def test_the_reads_after_an_early_commit_allow_no_write_skew(cluster):
