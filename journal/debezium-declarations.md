@@ -24,10 +24,11 @@ The price is one option for a table whose arrays are small and sometimes NULL, a
 ## Stored tables
 
 The catalog shows which tables of events have arrays or intervals, so the migration withholds those columns until the connector has checked them. To withhold them for good, as it did at first, stopped healthy tables.
-An array is cleared if no stored row has NULL there, and an interval if the sample below has it as a string, or no row has a value. One worker decides, from all partitions.
-The catalog doesn't show whether messages had schemas. To withhold every nullable column would stop ordinary
-tables, and so would a wait for the brokers. So each partition's last 1,000 offsets are read again before the table goes on (`kafka/upgrade.rs`), while it stays readable. That misses a producer whose settings were
-corrected longer ago, and hidden defaults in a topic whose messages have all expired.
+The catalog doesn't show whether messages had schemas. To withhold every nullable column would stop ordinary tables, and so would a wait for the brokers. So one worker reads the topic again (`kafka/upgrade.rs`).
+
+At first it read only each partition's last 1,000 offsets, before the table went on. That missed a producer whose settings were corrected longer ago. Now it reads all that the table has, which may take long, and so the table goes on meanwhile.
+If a partition has been trimmed, each doubt that a lost message could have raised counts. For defaults that would be every nullable column of most tables, so a remaining schema without a default clears its column:
+a false value would then take both a change of the converter and a dropped default. A store that format 31 has already checked is not checked again, as its offsets don't say which rows are older.
 
 Under `on_error = 'skip'`, each doubtful row left a reject at first: 400,000 for 400,000 rows without schemas. Now a reader leaves one for each doubt and column, which it remembers only in memory.
 A value inside a JSON string was at first exempt from every doubt, but the whole string may be a default.

@@ -10,13 +10,13 @@ Most were regressions that the fixes had brought.
 | area | find | outcome |
 | --- | --- | --- |
 | [letters](bugs/letters-outside-ascii.md) | a join of own and followed text missed equal words; `COLLATE "C"` broke stored views and key lookups; long lists of words were too complex | fixed |
-| | a column's own `COLLATE "C"` is ignored | stays, as a documented difference |
+| | a column's own `COLLATE "C"` is ignored | fixed in format 32 |
 | [barriers](security-barriers.md) | a reader's test no longer guarded a view's cast, and ran after its joins, 300 times slower; a view's own cast quoted hidden rows | fixed |
 | | an equality that can fail is no key of a join within a plain view | stays, with an upgrade step |
 | status | the search for a failing row ignored `statement_timeout` | fixed |
 | retention | a session west of the named zone lost its new rows at once | refused |
 | | after a start with all clocks a year behind, new rows expire early, as before | stays, under the requirement on clocks |
-| Kafka | the upgrade withheld right arrays and intervals; other notations of paths gave NULL; `on_error = 'skip'` kept a reject for each message | fixed; a stored alias such as `/a/b` still names a field, not a path |
+| Kafka | the upgrade withheld right arrays and intervals; other notations of paths gave NULL; `on_error = 'skip'` kept a reject for each message | fixed; since format 32 a stored alias such as `/a/b` gives an error where it was meant as a path |
 | [sinks](sink-ownership.md) | any sink could empty the topic of a dropped one | fixed |
 | files | plain files with UUIDs were taken for Iceberg's | fixed |
 | [stored shipments](stored-shipments.md#what-a-tester-found) | a view never became ready behind a bucket with slow reads | fixed for that case |
@@ -31,12 +31,12 @@ No view lost or doubled a row: not in 13 runs with shipments under faults, nor i
 The testers read each test that a fix had replaced. Those that they judged weaker, and that still are:
 
 - No test checks that a right Kafka column from before format 28 stays readable. All such columns now give `55000` until they are refreshed or accepted.
-- The two tests of Debezium's common types declare `replica_identity = 'full'`, so they no longer cover the default with the real connector.
 - An upgrade from the first release has a manual step if its table has rejects.
-- Serializable queries lost three small checks: a truncation that succeeds without a rival, reads by the prefix of a composite key, and the warning that a rollback undoes nothing.
 - Seed 5640141 of the simulation, which passed in the last release, is [expected to fail again](long-runs.md#seeds-that-stopped-failing), and one rare branch may now come from 700 seeds in place of 500.
-- A tester's test that a column's own `COLLATE "C"` holds was not kept, as that clause is ignored.
 - The bound on what a hot key's owner is sent in one round is [looser](stored-shipments.md#what-a-tester-found).
+
+Others have been restored since: Debezium's common types under the default replica identity, a column's own `COLLATE "C"`, and three small checks of serializable queries.
+One of those was a warning under `atomic_blocks = off`, which is gone; its successor checks what `ROLLBACK` says after a `FLUSH`.
 
 Ten marked tests went with their known issues, as each breaks one of the [requirements](../docs/limits.md#requirements): two of restored topics, and one each of a damaged offset, slow clocks, a clone, an old copy beneath a mount,
 a partition's row filter, another client's write to a sink's table, other rows under an old offset, and a resent time in another unit.

@@ -165,6 +165,42 @@ def test_a_stored_row_decides_what_the_last_messages_leave_open(launch, mock, ty
     assert is_withheld(cluster) == is_doubtful
 
 
+WITH_DEFAULT = INT | {"default": 7}
+
+
+@pytest.mark.parametrize("is_expired", [False, True], ids=["retained", "expired"])
+@pytest.mark.parametrize(
+    "type, first, later",
+    [
+        (
+            "int",
+            BARE.insert(id=0, v=7, n=None),
+            lambda id: Debezium(v=WITH_DEFAULT, n=INT).at(id).insert(id=id, v=1, n=1),
+        ),
+        (
+            "interval",
+            Debezium(v=DURATION, n=INT).insert(id=0, v=MONTH_MICROS, n=None),
+            lambda id: Debezium(v=ISO_INTERVAL, n=INT).at(id).insert(id=id, v="P1Y2M3DT0H0M0S", n=1),
+        ),
+    ],
+    ids=["a default", "an interval"],
+)
+def test_a_false_value_from_long_before_the_producer_was_corrected_is_withheld(
+    launch, mock, type, first, later, is_expired
+):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=2), mock, format="debezium-json")
+        topic.follow(f"id int PRIMARY KEY, v {type}, n int")
+        topic.send(first, *map(later, range(1, 1100)))
+        cluster.kill()
+    if is_expired:
+        mock.trim("t", 1)
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    until(lambda: is_withheld(cluster, "didn't check"), "the column is withheld")
+    assert cluster.value("SELECT count(n) FROM t") == 1099
+
+
 def test_a_table_that_skips_rejects_gets_one_for_each_doubt_and_column(cluster, mock):
     topic = Topic(cluster, mock, format="debezium-json", on_error="skip")
     topic.follow("id int PRIMARY KEY, a int, b int")

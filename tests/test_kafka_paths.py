@@ -163,3 +163,27 @@ def test_a_dropped_column_leaves_the_partial_ones(cluster, mock):
     assert "partial_columns = 'w'" in cluster.value("SHOW CREATE TABLE t")
     with refused("55000", "REFRESH TABLE"):
         cluster.sql("SELECT v FROM t")
+
+
+@pytest.mark.parametrize("parent", ["", ", position jsonb"], ids=["unread", "a column"])
+@pytest.mark.parametrize("is_sent_before", [True, False])
+def test_an_alias_of_format_30_in_another_notation_gives_no_null_for_a_value(launch, mock, parent, is_sent_before):
+    """One that is a field's whole name goes on."""
+    message = {"id": 1, "position": {"lat": 1.5}, "/a/b": 2}
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, field_aliases="lat=/position/lat, n=/a/b")
+        topic.follow(f"id int, lat float8, n int {parent}")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(lat) FROM t")
+        topic.send(*[message] * is_sent_before, {"id": 0})
+        cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    topic.send(*[message] * (not is_sent_before), {"id": 0})
+    assert cluster.value("SELECT sum(n) FROM t") == 2
+    for read in "SELECT lat FROM t", "SELECT * FROM v":
+        with refused("55000", "'lat=position.lat'"):
+            cluster.sql(read)
+    cluster.sql("ALTER TABLE t SET (field_aliases = 'lat=position.lat')")
+    with refused("55000", "REFRESH TABLE"):
+        cluster.sql("SELECT lat FROM t")
+    assert cluster.sql("REFRESH TABLE t", "SELECT * FROM v") == [(1.5,)]

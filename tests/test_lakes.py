@@ -189,3 +189,28 @@ def test_plain_files_with_uuids_load_from_beneath_an_external_named_data(lake):
     lake.open("data")
     for name in names:
         assert len(lake.load(f"data/{name}")) == 3
+
+
+def write_with_ids(path, **notes):
+    """As pyiceberg and DuckDB write a table's files. Java's writers add a note."""
+    fields = [it.with_metadata({"PARQUET:field_id": str(id)}) for id, it in enumerate(PRICES.schema, 1)]
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(PRICES.cast(pa.schema(fields, notes)), path)
+
+
+def test_an_iceberg_tables_files_outside_its_folder_are_told_by_their_footers(lake):
+    write_with_ids(lake.folder / f"pyiceberg/00000-0-{UUID}.parquet")
+    write_with_ids(lake.folder / f"duckdb/day=1/{UUID}.parquet")
+    write_with_ids(lake.folder / "java/renamed.parquet", **{"iceberg.schema": "{}"})
+    write_with_ids(lake.folder / "plain/ids.parquet")
+    write_with_ids(lake.folder / f"plain/part-00000-{UUID}.parquet", **{"writer.model.name": "protobuf"})
+    write(lake.folder / f"plain/00000-0-{UUID}.parquet")
+    lake.add_tables()
+    lake.open()
+    for folder in "pyiceberg/", "duckdb/", "java/":
+        with refused("0A000", "add the option PLAIN_FILES"):
+            lake.load(folder)
+        assert len(lake.load(folder, "FORMAT parquet, PLAIN_FILES")) == 3
+    assert len(lake.load("plain/")) == 9
+    with refused("0A000", "Delta Lake"):
+        lake.load("tables/delta/", "FORMAT parquet, PLAIN_FILES")

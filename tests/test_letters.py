@@ -4,7 +4,8 @@ import itertools
 
 import pytest
 
-from harness import Upstream, patiently, until
+from harness import Upstream, patiently, refused, until
+from harness.dumps import dump, restore
 from harness.following import agree
 from harness.releases import release_of_format_30
 
@@ -80,6 +81,107 @@ def test_a_collation_passes_through_subqueries_and_plain_views(oracle):
     oracle.same_as_read_and_view(query("c", "plain"))
     oracle.same_as_read_and_view(query("w", "plain"))
     oracle.same_as_read_and_view('SELECT upper(max(w COLLATE "C")), upper(max(w)) FROM t WHERE id < 1')
+
+
+def fill_collated(sql):
+    sql("""CREATE TABLE t (id int PRIMARY KEY, w text, c text COLLATE "C", u varchar(20) COLLATE "C.utf8",
+        a text[] COLLATE "POSIX", d text COLLATE "default")""")
+    rows = (f"({id}, '{it}', '{it}', '{it}', ARRAY['{it}'], '{it}')" for id, it in enumerate(WORDS))
+    sql("INSERT INTO t VALUES " + ", ".join(rows))
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["c", "u", "d", "a[1]", "(w || c)", "c::varchar", '(c COLLATE "C.utf8")', '(c || (w COLLATE "default"))'],
+)
+def test_a_column_has_the_collation_that_it_is_declared_with(oracle, text):
+    fill_collated(oracle.run)
+    oracle.same_as_read_and_view(query(text))
+
+
+def test_a_columns_collation_passes_through_every_kind_of_query(oracle):
+    fill_collated(oracle.run)
+    oracle.run(
+        "CREATE VIEW plain AS SELECT id, c || '' AS c FROM t",
+        "CREATE FUNCTION quoted(x text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper(x)'",
+        "CREATE FUNCTION bound(x text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper(x)",
+    )
+    for text in [
+        "SELECT w ILIKE upper(c), upper(w) ILIKE c, upper(w) ~* c FROM t",
+        "SELECT t.id FROM t JOIN plain p ON upper(p.c) = upper(t.w)",
+        "SELECT t.id FROM t JOIN t o ON upper(o.c) = upper(t.w)",
+        "WITH q AS (SELECT c FROM t) SELECT w FROM t JOIN q ON upper(q.c) = upper(t.w)",
+        "SELECT upper(x) FROM (SELECT w FROM t UNION ALL SELECT c FROM t) s (x)",
+        "SELECT upper(c), upper(min(c)), upper(min(w)) FROM t GROUP BY c",
+        "SELECT upper(lag(c) OVER (ORDER BY id)), upper((SELECT c FROM t WHERE id = 0)) FROM t",
+        "SELECT upper(x) FROM t, unnest(a) x",
+        "SELECT upper(x) FROM t, LATERAL (SELECT c) s (x)",
+        "SELECT upper(coalesce(w, c)), upper(CASE WHEN c > '' THEN w END), upper(length(c) || w) FROM t",
+        "SELECT quoted(c), bound(c), lower(bound(c)) FROM t",
+        'SELECT upper(x || (w COLLATE "C.utf8")) FROM (SELECT w, w COLLATE "C" AS x FROM t) s',
+    ]:
+        oracle.same_as_read_and_view(text)
+    steps = "SELECT c, 0 FROM t UNION ALL SELECT upper(x), n + 1 FROM r WHERE n < 1"
+    oracle.run(f"WITH RECURSIVE r (x, n) AS ({steps}) SELECT x, lower(x) FROM r")
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW", "VIEW"])
+def test_a_relation_that_is_made_of_a_query_has_its_collations(oracle, kind):
+    fill_collated(oracle.run)
+    outputs = 'id, w, c, u, c || w AS mixed, w COLLATE "C" AS named, c COLLATE "default" AS reset'
+    for run in oracle.cluster.sql, oracle.postgres.execute:
+        run(f"CREATE {kind} made AS SELECT {outputs} FROM t")
+    oracle.same_as_read_and_view(
+        "SELECT upper(w), upper(c), upper(u), upper(mixed), upper(named), upper(reset) FROM made"
+    )
+
+
+def test_writes_and_alterations_go_by_a_columns_collation(oracle):
+    fill_collated(oracle.run)
+    for statement in [
+        "UPDATE t SET w = upper(c) WHERE id = 0 RETURNING lower(c), upper(c)",
+        "UPDATE t SET d = lower(o.c) FROM t o WHERE o.id = t.id",
+        "INSERT INTO t (id, c) VALUES (1, 'é') ON CONFLICT (id) DO UPDATE SET d = upper(excluded.c) || lower(t.c)",
+        "INSERT INTO t (id, c) VALUES (99, 'é') RETURNING upper(c)",
+        "DELETE FROM t WHERE c ILIKE 'MONTRÉAL'",
+        "ALTER TABLE t ADD added text DEFAULT 'é'::text COLLATE pg_catalog.\"C\"",
+        "ALTER TABLE t RENAME c TO renamed",
+        'ALTER TABLE t ALTER w TYPE text COLLATE "C"',
+        "ALTER TABLE t ALTER renamed TYPE varchar",
+    ]:
+        oracle.run(statement, "SELECT *, upper(t.w) AS x, lower(t.d) AS y FROM t")
+    oracle.run("SELECT upper(added), upper(renamed) FROM t")
+    assert oracle.same('ALTER TABLE t ADD n int COLLATE "C"').sqlstate == "42804"
+
+
+def test_a_collation_does_not_change_under_a_view(cluster):
+    fill_collated(cluster.sql)
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT c FROM t", "CREATE MATERIALIZED VIEW r AS SELECT upper(c) FROM v")
+    with refused("2BP01"):
+        cluster.sql("ALTER TABLE t ALTER c TYPE text")
+    with refused("2BP01", "collation"):
+        cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT w AS c FROM t")
+    cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT c FROM t WHERE id = 0")
+    assert cluster.sql("SELECT * FROM r") == cluster.sql("SELECT upper(c) FROM v") == [("MONTRéAL",)]
+
+
+def test_a_collation_outlasts_a_restart_and_is_shown_and_dumped(launch):
+    original, copy = launch(workers=1), launch(workers=1)
+    original.sql("""CREATE TABLE t (c text COLLATE "C" DEFAULT 'é', v varchar(3) DEFAULT 'é'::varchar(3) COLLATE "C",
+        n text COLLATE "C" NOT NULL DEFAULT 'é', u text COLLATE "C.utf8" DEFAULT 'é', w text DEFAULT ('é' COLLATE "C"))""")
+    original.kill()
+    original.start()
+    shown = patiently(original.value, "SHOW CREATE TABLE t")
+    check = ["INSERT INTO t DEFAULT VALUES", f"SELECT {', '.join(f'upper({it}) AS {it}' for it in 'cvnuw')} FROM t"]
+    restore(copy, dump(original))
+    assert original.sql(*check) == copy.sql(*check) == copy.sql("DROP TABLE t", shown, *check) == [tuple("éééÉÉ")]
+    names = "SELECT collation_name FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"
+    assert copy.sql(names) == [("C",), ("C",), ("C",), ("C.utf8",), (None,)]
+
+
+def test_a_view_of_followed_tables_keeps_a_collation_that_it_names(beside_followed):
+    beside_followed.sql('CREATE MATERIALIZED VIEW v AS SELECT w COLLATE "C.utf8" AS u, w FROM f')
+    assert beside_followed.sql("SELECT upper(u) AS u, upper(w) FROM v") == [("MONTRÉAL", "MONTRéAL")]
 
 
 def test_each_character_has_postgresqls_case_and_classes(oracle):

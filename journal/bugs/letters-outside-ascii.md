@@ -15,6 +15,8 @@
   - Classes cut down to the characters of each batch. Whether a pattern is too complex would then depend on the rows, so a retraction might not cancel.
   - An alphabet for each pattern (`sql/scalar/regex/alphabet.rs`): characters that it can't tell apart share one symbol. Patterns without such a class skip it.
 - **Also checked.** Some 2,100 characters against PostgreSQL 15 on glibc 2.36, for their case and each class. `::text COLLATE "C"` used to drop its clause, and now keeps it.
-- **Not kept.** A stored column has no collation of its own, so `COLLATE "C"` in `CREATE TABLE` is accepted and changes nothing.
+- **A column's own collation** was at first accepted and dropped. Since format 32 the catalog has it, and the binder ranks a `COLLATE` above a column's and that above the default, as PostgreSQL does.
+  Two neighbours came with it: `pg_dump` writes the clause after the `DEFAULT`, where the parser took it for a part of that expression; and a `RETURN` body must see its parameters in the default.
+  Older stores never recorded the clause, so their columns need an `ALTER`.
 - **Cost.** A batch that is all ASCII takes the old kernels, after one pass over its bytes, and so does each such row in a regular expression. Not timed.
 - **Tests.** `tests/test_letters.py`.

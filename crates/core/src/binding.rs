@@ -165,12 +165,12 @@ fn members(catalog: &Catalog, schema: &str) -> impl Iterator<Item = RelationId> 
     catalog.iter().filter(move |(_, it)| is_users(it) && split(&it.name).0 == schema).map(|(id, _)| id)
 }
 
-/// A digest of a relation's version, and of its columns' names and types. The version alone would not do: a block's own
+/// A digest of a relation's version, and of its columns' names, types and collations. The version alone would not do: a block's own
 /// `ALTER TABLE` and another session's may lead to the same one.
 fn digest(relation: &Relation) -> [u8; 16] {
     let mut digest = Sha256::new_with_prefix(relation.evolution.version.to_le_bytes());
     for (index, column) in relation.columns.iter().enumerate() {
-        for text in [&column.name, relation.read_type(index, None)] {
+        for text in [&*column.name, relation.read_type(index, None), column.collation.map_or("", |it| it.name())] {
             digest.update(text);
             digest.update([0]);
         }

@@ -43,7 +43,7 @@ pub enum Command {
     SetSourceSettings(RelationId, Secret, UpstreamTypes),
     /// From a connector: adds to the fields that a table has left unread.
     NoteUnreadFields(RelationId, crate::unread_fields::UnreadFields),
-    /// The same, and its [unchecked](crate::unread_fields::UnreadFields::unchecked) columns have now been checked.
+    /// The same, and its [unchecked](crate::unread_fields::UnreadFields::is_unchecked) columns have now been checked.
     EndColumnCheck(RelationId, crate::unread_fields::UnreadFields),
     /// Has newer queries read the column at this index of a followed table as this type. One that is gone is skipped.
     Retype(RelationId, usize, String),

@@ -15,6 +15,7 @@ pub mod clock;
 pub mod cluster;
 pub mod dictionary;
 pub mod expr;
+pub mod field_alias;
 pub mod index;
 pub mod ipc;
 pub mod login;

@@ -67,12 +67,22 @@ impl UnreadFields {
         self.0.insert(format!("{UNCHECKED}{column}"), column);
     }
 
-    /// The indices of those columns.
-    pub fn unchecked(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().filter(|(name, _)| name.starts_with(UNCHECKED)).map(|(_, &column)| column)
+    /// Whether the column at this index is such a one.
+    pub fn is_unchecked(&self, column: usize) -> bool {
+        self.0.iter().any(|(name, &index)| index == column && name.starts_with(UNCHECKED))
     }
 
-    /// Takes note that they have all been checked.
+    /// Has the connector look for such values in all columns, while those stay readable.
+    pub fn ask_for_check(&mut self) {
+        self.0.insert(UNCHECKED.into(), usize::MAX);
+    }
+
+    /// Whether it has yet to look.
+    pub fn awaits_check(&self) -> bool {
+        self.0.keys().any(|name| name.starts_with(UNCHECKED))
+    }
+
+    /// Takes note that all columns have been checked.
     pub fn end_check(&mut self) {
         self.0.retain(|name, _| !name.starts_with(UNCHECKED));
     }

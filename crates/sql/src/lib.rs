@@ -38,7 +38,7 @@ pub use statement::returning::Returning;
 pub use statement::serial::Serials;
 pub use statement::verify::Verification;
 pub use statement::write::{
-    CopyEncoding, CopyFiles, CopyFormat, CopyIn, CopyStyle, Evaluated, Insertion, Mutation, Target,
+    CopyEncoding, CopyFiles, CopyFormat, CopyIn, CopyStyle, Evaluated, FileOptions, Insertion, Mutation, Target,
 };
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;

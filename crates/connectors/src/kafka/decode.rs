@@ -47,8 +47,8 @@ pub struct Decoded {
     pub unread_fields: UnreadFields,
     /// The columns for which some message had a value that may be false.
     pub doubted: BTreeSet<(Doubt, usize)>,
-    /// The columns for which some message had an interval.
-    pub intervals: BTreeSet<usize>,
+    /// The columns that some message's schema has shown to have no default.
+    pub without_default: BTreeSet<usize>,
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
     pub awaits_new_key: bool,
     pub repeats_deletion: bool,
@@ -73,7 +73,7 @@ pub struct Decoder {
     /// With the number of the message that has them.
     unread_fields: Vec<(usize, UnreadFields)>,
     doubted: BTreeSet<(Doubt, usize)>,
-    intervals: BTreeSet<usize>,
+    without_default: BTreeSet<usize>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
     numeric_columns: Vec<usize>,
@@ -97,7 +97,7 @@ impl Decoder {
                 target.relation.merges_partitions(),
             )?,
             doubted: BTreeSet::new(),
-            intervals: BTreeSet::new(),
+            without_default: BTreeSet::new(),
             expectations: BTreeMap::new(),
             truncates: false,
             ignores_truncations: false,
@@ -143,8 +143,8 @@ impl Decoder {
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
-        let Findings { lsn, expectation, unread_fields, doubted, intervals } = findings;
-        self.intervals.extend(intervals);
+        let Findings { lsn, expectation, unread_fields, doubted, without_default } = findings;
+        self.without_default.extend(without_default);
         self.doubted.extend(doubted);
         let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
@@ -242,11 +242,16 @@ impl Decoder {
             expectations,
             unread_fields,
             doubted: take(&mut self.doubted),
-            intervals: take(&mut self.intervals),
+            without_default: take(&mut self.without_default),
             awaits_new_key,
             repeats_deletion,
             schemas: self.interpreter.take_used_schemas(),
         })
+    }
+
+    /// The doubts that any message could raise, each with its column.
+    pub fn possible_doubts(&self) -> Vec<(Doubt, usize)> {
+        self.interpreter.possible_doubts()
     }
 
     /// Gives each reject the key of the row that it is about, if that can be told. The decoder must be empty.

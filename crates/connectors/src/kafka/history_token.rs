@@ -82,8 +82,6 @@ pub struct LastRead {
     pub registry_revision: u32,
     /// See [`Rejects::followed_through`](super::rejects::Rejects::followed_through).
     pub followed_through: i64,
-    /// False in offsets from before format 31, until [their last messages](super::upgrade) have been read again.
-    pub is_checked: bool,
     /// That of the change events which its reader had taken by then, from any partition.
     #[serde(skip_serializing_if = "History::is_empty")]
     pub events: History,

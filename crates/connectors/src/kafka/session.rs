@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, SystemTime};
 
+use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::binding::{Binding, Premise};
@@ -119,11 +120,9 @@ impl Session<'_> {
         let (job, own, merges) = (self.job, self.ownership(), self.relation.merges_partitions());
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
-        if own(0) {
-            self.end_column_check(&snapshot, &offsets).await?;
-        }
+        let awaits_check = own(0) && self.source.unread_fields.as_ref().is_some_and(UnreadFields::awaits_check);
+        let check = OptionFuture::from(awaits_check.then(|| self.check_upgraded(snapshot.clone(), offsets.clone())));
         offsets.retain(|&partition, _| own(partition));
-        self.check_upgraded(&snapshot, &offsets).await?;
         let mut rejects = self.rejects(snapshot, &offsets).await?;
 
         // The worker that has the first partition is the one that makes the table readable.
@@ -213,6 +212,7 @@ impl Session<'_> {
         tokio::select! {
             result = write => result,
             Err(error) = self.make_readable(ends) => Err(error),
+            Some(Err(error)) = check => Err(error),
         }
     }
 
@@ -230,29 +230,11 @@ impl Session<'_> {
         Ok(lag.map_or(0, |lag| lag.as_millis() as i64))
     }
 
-    /// Withholds the columns in which an earlier release may have stored false values, before these offsets move on.
-    async fn check_upgraded(&self, snapshot: &Arc<dyn Snapshot>, offsets: &LastReads) -> Result<()> {
-        let mut unchecked = offsets.clone();
-        unchecked.retain(|_, read| !read.is_checked);
-        if unchecked.is_empty() {
-            return Ok(());
-        }
-        let decoder = self.decoder(offsets)?;
-        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &unchecked, &[]);
-        self.note_unread_fields(&Reread::run(snapshot.clone(), self.target(), &self.settings, find).await?).await
-    }
-
-    /// Decides on the columns that the upgrade has withheld for their types alone. The `offsets` are those of all partitions.
-    async fn end_column_check(&self, snapshot: &Arc<dyn Snapshot>, offsets: &LastReads) -> Result<()> {
-        let source = snapshot.catalog().get(self.table).and_then(|table| table.source.as_ref());
-        let unread = source.and_then(|source| source.unread_fields.as_ref());
-        let unchecked = Vec::from_iter(unread.into_iter().flat_map(UnreadFields::unchecked));
-        if unchecked.is_empty() {
-            return Ok(());
-        }
-        let (decoder, offsets) = (self.decoder(offsets)?, offsets.clone());
-        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets, &unchecked);
-        let doubted = Reread::run(snapshot.clone(), self.target(), &self.settings, find).await?;
+    /// Withholds the columns in which an earlier release may have stored false values. The `offsets` are those of all partitions.
+    async fn check_upgraded(&self, snapshot: Arc<dyn Snapshot>, offsets: LastReads) -> Result<()> {
+        let decoder = self.decoder(&offsets)?;
+        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets);
+        let doubted = Reread::run(snapshot, self.target(), &self.settings, find).await?;
         self.amend_fields(Command::EndColumnCheck(self.table, doubted)).await
     }
 
@@ -291,7 +273,6 @@ impl Session<'_> {
                 revision: self.settings.revision,
                 registry_revision: self.settings.registry_revision,
                 followed_through: rejects.followed_through,
-                is_checked: true,
                 ..read.clone()
             };
             (self.table, self.settings.producer(partition), (&read).into())

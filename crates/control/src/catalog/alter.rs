@@ -208,14 +208,17 @@ pub(super) fn check_replacement(catalog: &Catalog, id: RelationId, new: &Relatio
     check_width(new)?;
     for index in old.visible().into_iter().filter(|index| !new.visible().contains(index)) {
         let column = &old.columns[index];
-        let looks_same = new.position(&column.name).is_some_and(|own| new.columns[own].sql_type == column.sql_type);
-        let change = match looks_same {
-            true => format!(
+        let namesake = new.position(&column.name).map(|own| &new.columns[own]);
+        let change = match namesake.filter(|it| it.sql_type == column.sql_type) {
+            Some(it) if it.collation != column.collation => {
+                format!("change the collation of column {} of materialized view {name}", column.name)
+            }
+            Some(_) => format!(
                 "give column {} of materialized view {name} more digits or another scale than its old query could yield \
                 (a column that was created as (...)::numeric takes any)",
                 column.name
             ),
-            false => format!("drop or retype column {} of materialized view {name}", column.name),
+            None => format!("drop or retype column {} of materialized view {name}", column.name),
         };
         check_unused(catalog, &users(catalog, id, index) | &indexes_by(catalog, id, index), &change)?;
     }

@@ -15,6 +15,7 @@ fn with_table() -> Story {
         sql_type: "bigint".into(),
         not_null: false,
         default: None,
+        collation: None,
     };
     let kind = Kind::Table { key: Vec::new() };
     let relation = Relation::new("t".into(), vec![column; 3], kind);

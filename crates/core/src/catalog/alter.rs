@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::evolution::Constant;
 use super::relation::{Column, Relation};
-use crate::ipc;
 use crate::unread_fields::{PARTIAL_COLUMNS, UnreadFields};
+use crate::{field_alias, ipc};
 
 /// One action of an `ALTER TABLE`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum ColumnChange {
     Widen {
         /// The SQL type for which that was checked.
         from: String,
-        /// The column's name and its new type, and its default if that has to be written otherwise.
+        /// The column's name and its new type and collation, and its default if that has to be written otherwise.
         to: Column,
     },
 }
@@ -62,9 +62,34 @@ impl Relation {
 
     /// Fails if one of the columns at these indices doesn't have its source's values.
     pub fn check_followed(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
-        columns
-            .into_iter()
-            .try_for_each(|column| self.check_not_dropped([column]).and_then(|()| self.check_filled(column)))
+        columns.into_iter().try_for_each(|column| {
+            self.check_not_dropped([column])?;
+            self.check_aliases(column)?;
+            self.check_filled(column)
+        })
+    }
+
+    /// Fails if the column at this index has an alias from an earlier release, such as `/a/b`, that was meant as a path. It is taken
+    /// for a field's name, so it was meant otherwise if messages may have had the field `a`.
+    fn check_aliases(&self, column: usize) -> crate::Result<()> {
+        let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
+        for (name, alias) in source.pairs("field_aliases").filter(|it| it.0 == own.name) {
+            let Err(advice) = field_alias::check_notation(name, alias) else { continue };
+            let root = field_alias::root(alias);
+            let was_unread = |it: &UnreadFields| it.unknown_until().is_some() || it.first_column(root) <= column;
+            let names = self.columns.iter().map(|it| &it.name).chain(&self.evolution.dropped_names).map(|it| &**it);
+            let mut taken =
+                names.chain(source.pairs("field_aliases").map(|it| it.1)).filter(|&it| it != name || it != root);
+            if source.unread_fields.as_ref().is_some_and(was_unread)
+                || taken.any(|it| it.split('.').next().is_some_and(|first| first.eq_ignore_ascii_case(root)))
+            {
+                let table = &self.name;
+                return Err(crate::SqlState::NOT_READY.error(format!(
+                    "column \"{name}\" of table \"{table}\" has the alias \"{alias}\", which leads to no field: {advice}"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Withholds the columns that get one of these `aliases` now, if the rows that were read before may lack its values. It covers
@@ -92,7 +117,7 @@ impl Relation {
         let mut fields = source.pairs("field_aliases").filter(|it| it.0 == name).map(|it| it.1).chain([name]);
         let is_filled = fields.all(|field| unread.first_column(field) > column);
         if name.is_empty()
-            || is_filled && unread.unchecked().all(|it| it != column)
+            || is_filled && !unread.is_unchecked(column)
             || source.list(PARTIAL_COLUMNS).chain(source.list("ignored_columns")).any(|accepted| accepted == name)
         {
             return Ok(());
@@ -156,11 +181,11 @@ impl Relation {
         self.evolution.version += 1;
     }
 
-    /// Gives a column the type of `wider`, and its default if it has one.
+    /// Gives a column the type and the collation of `wider`, and its default if it has one.
     pub fn widen_column(&mut self, index: usize, wider: Column) {
         self.set_visible(self.visible());
         let column = &mut self.columns[index];
-        (column.data_type, column.sql_type) = (wider.data_type, wider.sql_type);
+        (column.data_type, column.sql_type, column.collation) = (wider.data_type, wider.sql_type, wider.collation);
         column.default = wider.default.or(column.default.take());
     }
 

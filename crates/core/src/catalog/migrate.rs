@@ -41,6 +41,7 @@ fn withhold_doubtful_columns(table: &mut Relation) {
     let Some((source, mut unread)) = table.source.as_ref().and_then(|it| Some((it, it.unread_fields.clone()?))) else {
         return;
     };
+    unread.ask_for_check();
     // Those releases followed no path, and gave a field to only one column.
     let aliases = Vec::from_iter(source.pairs("field_aliases"));
     table.withhold_aliased(&aliases, &aliases, &mut unread);

@@ -23,7 +23,7 @@ pub use self::access::Commented;
 pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
-pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
+pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;

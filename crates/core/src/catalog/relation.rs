@@ -28,12 +28,41 @@ pub struct Column {
     pub not_null: bool,
     /// The expression for its value where a write gives none, as SQL.
     pub default: Option<String>,
+    /// Its own collation. Without one it has the default of the query that reads it.
+    #[serde(default)]
+    pub collation: Option<Collation>,
+}
+
+/// What `COLLATE` can give a column. Both sort by bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Collation {
+    /// Only ASCII letters have a case and a class.
+    C,
+    /// All letters do.
+    CUtf8,
+}
+
+impl Collation {
+    /// Its name in SQL.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::C => "C",
+            Self::CUtf8 => "C.utf8",
+        }
+    }
 }
 
 impl Column {
     /// One with this name, stored type and SQL type, and nothing else.
     fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
-        Self { name: name.into(), data_type, sql_type: sql_type.into(), not_null: false, default: None }
+        Self {
+            name: name.into(),
+            data_type,
+            sql_type: sql_type.into(),
+            not_null: false,
+            default: None,
+            collation: None,
+        }
     }
 
     /// Whether it gets the next number of its table's counter by default.

@@ -344,6 +344,7 @@ impl Cluster {
             sql_type: "bigint".into(),
             not_null: false,
             default: None,
+            collation: None,
         };
         self.define(Definition::Create(id, Relation::new(format!("r{}", id.0), vec![column; width], kind)));
         id

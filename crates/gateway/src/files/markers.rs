@@ -1,4 +1,4 @@
-//! How a Delta Lake, Iceberg or Hudi table is told from plain files, by names alone.
+//! How a Delta Lake, Iceberg or Hudi table is told from plain files.
 //!
 //! Such a table keeps the files of its earlier versions, and only its log says which rows are live. Its folder has a *marker*:
 //!
@@ -7,9 +7,12 @@
 //! | Delta Lake | `_delta_log/` |
 //! | Iceberg | `metadata/`, with a file such as `v1.metadata.json` or a manifest |
 //! | Hudi | `.hoodie/`; and in each partition, `.hoodie_partition_metadata` |
+//!
+//! Iceberg's `write.data.path` can put the files outside that folder. Then only their [footers](check_footer) tell.
 
 use std::collections::BTreeMap;
 
+use parquet::file::metadata::FileMetaData;
 use seamline_core::{Error, Result, SqlState};
 
 pub const DELTA_LOG: &str = "_delta_log";
@@ -58,6 +61,29 @@ impl Markers {
             _ => Ok(()),
         }
     }
+}
+
+/// Fails if a Parquet file was written for an Iceberg table, wherever it lies.
+///
+/// Iceberg's Java library, and so Spark and Flink, put the table's schema into the footer. Other writers leave only what the format
+/// needs: an id on each column, and a UUID in the name. Plain files may have either of those. Files of Protobuf or Thrift messages may
+/// have both, but they name their model.
+pub fn check_footer(url: &str, footer: &FileMetaData) -> Result<()> {
+    let notes = || footer.key_value_metadata().into_iter().flatten();
+    let is_of_messages =
+        notes().any(|it| it.key == "writer.model.name" && matches!(it.value.as_deref(), Some("protobuf" | "thrift")));
+    let has_ids = footer.schema().get_fields().iter().all(|column| column.get_basic_info().has_id());
+    let sign = if notes().any(|it| it.key == "iceberg.schema") {
+        "has an Iceberg schema"
+    } else if has_ids && has_uuid(name_of(url)) && !is_of_messages {
+        "has field ids, and a UUID in its name"
+    } else {
+        return Ok(());
+    };
+    Err(SqlState::NOT_SUPPORTED.error(format!(
+        "\"{url}\" {sign}, like the files of a table in Iceberg format, which include deleted and replaced rows. {ADVICE}. If all \
+         rows in these files are live, add the option PLAIN_FILES"
+    )))
 }
 
 /// Whether a file in `metadata/` is named as Iceberg's are: `v1.metadata.json`, `00001-<uuid>.metadata.json`, a manifest list

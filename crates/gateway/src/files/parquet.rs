@@ -13,7 +13,7 @@ use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
 use percent_encoding::percent_decode_str;
 use seamline_core::{Error, Result, SqlState, memory};
-use seamline_sql::{Claim, Target, Type, Zone};
+use seamline_sql::{Claim, FileOptions, Target, Type, Zone};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -21,6 +21,7 @@ use super::annotated::{Decode, printer, written_type};
 use super::convert::convert;
 use super::external::OpenFile;
 use super::int96;
+use super::markers::check_footer;
 use super::pages::Pages;
 use crate::copy::malformed;
 use crate::value::unpacked_bytes;
@@ -69,8 +70,11 @@ struct Group {
 }
 
 impl ParquetReader {
-    pub fn new(file: OpenFile, bytes: Range<u64>, target: Target, zone: Zone) -> Result<Self> {
+    pub fn new(file: OpenFile, bytes: Range<u64>, target: Target, options: FileOptions, zone: Zone) -> Result<Self> {
         let (metadata, original) = metadata(&file)?;
+        if !options.are_plain {
+            check_footer(&file.file.url, &original)?;
+        }
         let mut sources = Vec::new();
         for (&column, ty) in target.columns.iter().zip(target.types()) {
             let name = &target.relation.columns[column].name;

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::{Result, batches};
-use seamline_sql::{CopyFormat, CopyIn, CopyStyle, Target, Zone};
+use seamline_sql::{CopyFormat, CopyIn, CopyStyle, FileOptions, Target, Zone};
 use serde::{Deserialize, Serialize};
 
 use super::external::{External, File};
@@ -22,6 +22,7 @@ pub struct Plan {
     pub target: Target,
     /// None for Parquet.
     pub style: Option<CopyStyle>,
+    pub options: FileOptions,
     /// The session's time zone.
     pub zone: String,
 }
@@ -87,10 +88,11 @@ impl Reader {
     /// The next rows of the last piece.
     fn decode(&mut self) -> Result<Option<RecordBatch>> {
         if self.decoder.is_none() {
-            let (Plan { target, style, zone }, piece) = (self.plan.clone(), &self.pieces[self.pieces.len() - 1]);
+            let (Plan { target, style, options, zone }, piece) =
+                (self.plan.clone(), &self.pieces[self.pieces.len() - 1]);
             let (file, zone) = (self.external.open(&piece.file)?, Zone::of_session(&zone)?);
             self.decoder = Some(match style {
-                None => Decoder::Parquet(ParquetReader::new(file, piece.bytes.clone(), target, zone)?.into()),
+                None => Decoder::Parquet(ParquetReader::new(file, piece.bytes.clone(), target, options, zone)?.into()),
                 Some(style) => Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, zone).into()),
             });
         }

@@ -22,8 +22,8 @@ const MAX_RESTARTS: usize = 4;
 impl Session {
     /// Returns the number of rows in the files.
     pub(super) async fn copy_files(&mut self, copy: CopyFiles, interrupt: &Interrupt) -> Result<u64> {
-        let CopyFiles { target, path, style } = copy;
-        let plan = Plan { target, style, zone: self.settings.get("timezone")?.into() };
+        let CopyFiles { target, path, style, options } = copy;
+        let plan = Plan { target, style, options, zone: self.settings.get("timezone")?.into() };
         let (files, mut restarts) = (interrupt.guard(list_plain_files(&self.files.external, &path)).await?, 0);
         loop {
             match interrupt.guard(self.stage_files(&plan, &files)).await {

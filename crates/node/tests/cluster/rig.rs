@@ -115,6 +115,7 @@ impl Rig {
             sql_type: "bigint".into(),
             not_null: false,
             default: None,
+            collation: None,
         };
         let relation = Relation::new("t".into(), vec![column], Kind::Table { key });
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();

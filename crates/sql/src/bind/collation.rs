@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::sql::sqlparser::ast::ObjectName;
 use recursive::recursive;
+use seamline_core::catalog::{self, Column};
 use seamline_core::{Result, SqlState};
 
 use super::ctype::Ctypes;
 use super::{Binder, Table};
+use crate::error::{TYPE_MISMATCH, unsupported};
 use crate::rel::Rel;
 use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
@@ -34,6 +36,25 @@ impl Collation {
             "\"C.utf8\"" | "\"C.UTF-8\"" => Some(Self::CUtf8),
             _ => None,
         }
+    }
+}
+
+/// Gives a column the collation that it is declared with.
+pub(super) fn declare(column: &mut Column, name: &ObjectName) -> Result<()> {
+    let collation = Collation::named(name).ok_or_else(|| unsupported(format!("COLLATE {name}")))?;
+    check_collatable(Type::of(column))?;
+    column.collation = match collation {
+        Collation::Default => None,
+        Collation::C => Some(catalog::Collation::C),
+        Collation::CUtf8 => Some(catalog::Collation::CUtf8),
+    };
+    Ok(())
+}
+
+fn check_collatable(ty: Type) -> Result<()> {
+    match ty.is_collatable() {
+        true => Ok(()),
+        false => Err(TYPE_MISMATCH.error(format!("collations are not supported by type {ty}"))),
     }
 }
 
@@ -184,8 +205,9 @@ impl Binder<'_> {
         vars.filter(|(_, var)| is_in_default(var)).map(|(index, _)| index).collect()
     }
 
-    /// `COLLATE`, of a value that is collatable. Calls that do nothing mark the result's order and its ctype.
+    /// `COLLATE`. Calls that do nothing mark the result's order and its ctype.
     pub(super) fn collate(&mut self, value: Scalar, collation: Collation) -> Result<Scalar> {
+        check_collatable(value.ty)?;
         if collation == Collation::Default && self.has_linguistic_default() && self.in_c.has(&value) {
             return Err(refusal("COLLATE \"default\""));
         }

@@ -4,15 +4,16 @@
 //! that reads only tables followed from PostgreSQL must give what it gives upstream, so its default is `C`, where only ASCII does.
 //! A view keeps the default of its own query, whoever reads it.
 //!
-//! `COLLATE` overrides the default, and so does the type `name`, which is in `C`. An expression takes after its operands.
+//! An expression takes after its operands, as in PostgreSQL. A `COLLATE` in it comes first; then a column's own collation, or the
+//! type `name`, which is in `C`; and last the default. A column of a view or a subquery has the collation of its expression.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
 use seamline_core::Catalog;
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Collation, Column, Relation};
 
-use super::Binder;
+use super::{Binder, Table};
 use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
 use crate::value::letters::Ctype;
@@ -20,9 +21,10 @@ use crate::value::letters::Ctype;
 /// Where a text has its [`Ctype`] from. Among the operands of a call, the greatest decides.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Origin {
-    /// A column of a table or a materialized view.
+    /// A column without a collation of its own.
     Default,
-    Name,
+    /// A column with one, or the type `name`.
+    Implicit(Ctype),
     Collate(Ctype),
 }
 
@@ -62,7 +64,7 @@ pub(super) struct Ctypes {
     pub of_view: Option<Ctype>,
     /// The defaults that the statement's own calls have been bound with.
     assumed: BTreeSet<Ctype>,
-    /// Whether it has a `COLLATE`. Until then, computed columns are not tracked.
+    /// Whether it has a `COLLATE`, or reads a column with a collation. Until then, computed columns are not tracked.
     pub has_collate: bool,
 }
 
@@ -82,23 +84,43 @@ impl Ctypes {
         Self { tables: self.tables, ..Self::default() }
     }
 
+    /// The values that are `in_default` have the default, whatever they are made of.
     #[recursive]
-    fn of(&self, value: &Scalar) -> Option<Origin> {
-        let of_type = (value.ty == Type::Name).then_some(Origin::Name);
+    fn of(&self, value: &Scalar, in_default: &[Scalar]) -> Option<Origin> {
+        let of_type = (value.ty == Type::Name).then_some(Origin::Implicit(Ctype::Ascii));
         match &value.node {
             _ if !value.ty.element().unwrap_or(value.ty).is_collatable() => None,
+            _ if in_default.contains(value) => Some(Origin::Default),
             Node::Literal(_) => of_type,
             Node::Column(id) => self.columns.get(id).copied().or(of_type).or(Some(Origin::Default)),
             Node::Call(Function::Unicode(Unicode::Collate), _) => Some(Origin::Collate(Ctype::Unicode)),
             Node::Call(Function::Unicode(Unicode::CollateC), _) => Some(Origin::Collate(Ctype::Ascii)),
-            Node::Call(_, operands) => operands.iter().filter_map(|operand| self.of(operand)).max().or(of_type),
+            Node::Call(_, operands) => operands.iter().filter_map(|it| self.of(it, in_default)).max().or(of_type),
         }
     }
 
     /// Notes that a column is computed from `operand`, perhaps among others.
     pub fn derive(&mut self, var: Var, operand: &Scalar) {
-        if let Some(origin) = self.of(operand).max(self.columns.get(&var.id).copied()) {
+        if let Some(origin) = self.of(operand, &[]).max(self.columns.get(&var.id).copied()) {
             self.columns.insert(var.id, origin);
+        }
+    }
+
+    /// Notes that a query's outputs are now the columns of an item of `FROM`, where a `COLLATE` in them no longer comes first.
+    pub fn make_implicit(&mut self, outputs: impl IntoIterator<Item = Var>) {
+        for var in outputs {
+            if let Some(&Origin::Collate(ctype)) = self.columns.get(&var.id) {
+                self.columns.insert(var.id, Origin::Implicit(ctype));
+            }
+        }
+    }
+
+    /// Notes the collations of a relation's stored `columns`, which these `vars` stand for.
+    pub fn note_stored(&mut self, vars: &[Var], columns: &[Column]) {
+        for (var, collation) in vars.iter().zip(columns).filter_map(|(var, it)| Some((var, it.collation?))) {
+            let ctype = if collation == Collation::C { Ctype::Ascii } else { Ctype::Unicode };
+            self.columns.insert(var.id, Origin::Implicit(ctype));
+            self.has_collate = true;
         }
     }
 }
@@ -112,6 +134,20 @@ impl Binder<'_> {
         default
     }
 
+    /// The columns that would store the outputs of a query.
+    pub(super) fn columns_of(&mut self, query: &Table) -> Vec<Column> {
+        self.note_collations(&query.rel);
+        let collation = |var: Var| match self.in_c.ctypes.of(&var.into(), &[])? {
+            Origin::Default => None,
+            Origin::Implicit(Ctype::Ascii) | Origin::Collate(Ctype::Ascii) => {
+                (var.ty != Type::Name).then_some(Collation::C)
+            }
+            Origin::Implicit(Ctype::Unicode) | Origin::Collate(Ctype::Unicode) => Some(Collation::CUtf8),
+        };
+        let outputs = query.columns.iter();
+        outputs.map(|it| Column { collation: collation(it.var), ..it.var.ty.column_named(it.name.clone()) }).collect()
+    }
+
     /// The twin of `function` for `C.utf8`, if it has one and these operands are in that collation.
     pub(super) fn in_unicode<'s>(
         &mut self,
@@ -122,9 +158,9 @@ impl Binder<'_> {
         if self.in_c.ctypes.has_collate {
             self.learn_scopes();
         }
-        let ctype = match operands.into_iter().filter_map(|operand| self.in_c.ctypes.of(operand)).max() {
-            Some(Origin::Collate(ctype)) => ctype,
-            Some(Origin::Name) => Ctype::Ascii,
+        let origins = operands.into_iter().filter_map(|it| self.in_c.ctypes.of(it, &self.in_c.in_default));
+        let ctype = match origins.max() {
+            Some(Origin::Collate(ctype) | Origin::Implicit(ctype)) => ctype,
             Some(Origin::Default) | None => self.default_ctype(),
         };
         (ctype == Ctype::Unicode).then_some(twin)

@@ -331,10 +331,10 @@ impl<'a> Binder<'a> {
             Syntax::Delete(delete) => self.delete(delete)?,
             Syntax::Copy { table, columns, path: Some(path), options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
-                let style = copy::style_of_files(path, options, &target)?;
+                let (style, options) = copy::style_of_files(path, options, &target)?;
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
-                Statement::CopyFiles(CopyFiles { target, path: path.clone(), style })
+                Statement::CopyFiles(CopyFiles { target, path: path.clone(), style, options })
             }
             Syntax::Copy { table, columns, path: None, options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;

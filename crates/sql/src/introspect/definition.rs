@@ -8,13 +8,14 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::ast::SetExpr;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
-use seamline_core::catalog::{Column, Expiry, Noun, Reference, Relation, Sql};
+use seamline_core::catalog::{Collation, Column, Expiry, Noun, Reference, Relation, Sql};
 use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
 
 use crate::parse::{
     Edits, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
 };
+use crate::value::Type;
 
 /// The names of some of a relation's columns, as a list.
 pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) -> String {
@@ -95,6 +96,11 @@ fn first_with_query(text: &str) -> Option<usize> {
 /// The expression of a column's `DEFAULT`.
 pub fn default(column: &Column) -> Option<String> {
     column.default.as_ref().map(|text| print(text, Edits::default()))
+}
+
+/// A column's own collation. One that was declared as text may have got a type from upstream that takes none.
+pub fn collation(column: &Column) -> Option<Collation> {
+    column.collation.filter(|_| Type::of(column).is_collatable())
 }
 
 fn default_clause(column: &Column) -> String {
@@ -229,8 +235,9 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
     let lines = relation.visible().into_iter().map(|index| {
         let column = &relation.columns[index];
         let default = default_clause(column);
+        let collate = collation(column).map(|it| format!(" COLLATE {}", quote(it.name()))).unwrap_or_default();
         format!(
-            "{} {}{default}{}",
+            "{} {}{collate}{default}{}",
             quote(&column.name),
             relation.read_type(index, None),
             if column.not_null { " NOT NULL" } else { "" }

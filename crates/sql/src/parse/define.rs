@@ -109,13 +109,28 @@ impl Reader<'_> {
             let first = self.parser.index();
             match self.with(Parser::parse_optional_column_option)?.ok_or_else(|| self.unexpected())? {
                 ColumnOption::Default(_) if column.default.is_some() => return Err(column.second_default()),
-                ColumnOption::Default(_) => column.default = Some(self.text_from(first + 1).into()),
+                ColumnOption::Default(_) => {
+                    self.unread_collation();
+                    column.default = Some(self.text_from(first + 1).into());
+                }
                 ColumnOption::PrimaryKey(key) => {
                     column.options.push(ColumnOption::PrimaryKey(PrimaryKeyConstraint { name, ..key }));
                 }
                 option => column.options.push(option),
             }
         }
+    }
+
+    /// Puts back a `COLLATE` that ends a `DEFAULT`. It is the column's, as `pg_dump` writes it, and no part of the expression.
+    fn unread_collation(&mut self) {
+        let read = (0..self.parser.index()).rev().map(|index| &self.parser.token_at(index).token);
+        let last = Vec::from_iter(read.filter(|it| !matches!(it, Token::Whitespace(_))).take(4));
+        let tokens = match last[..] {
+            [Token::Word(_), Token::Word(word), ..] if word.keyword == Keyword::COLLATE => 2,
+            [Token::Word(_), Token::Period, Token::Word(_), Token::Word(word)] if word.keyword == Keyword::COLLATE => 4,
+            _ => 0,
+        };
+        (0..tokens).for_each(|_| self.parser.prev_token());
     }
 
     /// The text of the tokens that have been read, from the one at this index on.
@@ -309,7 +324,9 @@ impl Reader<'_> {
         } else if self.eat("alter column") || self.eat("alter") {
             let name = self.identifier()?;
             if self.eat("type") || self.eat("set data type") {
-                return Ok(Alteration::Type { name, to: self.with(Parser::parse_data_type)? });
+                let to = self.with(Parser::parse_data_type)?;
+                let collation = self.eat("collate").then(|| self.name()).transpose()?;
+                return Ok(Alteration::Type { name, to, collation });
             }
         }
         self.no_more("ALTER TABLE")?;

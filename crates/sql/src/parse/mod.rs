@@ -211,7 +211,7 @@ pub enum Destination {
 pub enum Alteration {
     Add { column: NewColumn, if_not_exists: bool },
     Drop { name: String, if_exists: bool, cascade: bool },
-    Type { name: String, to: ast::DataType },
+    Type { name: String, to: ast::DataType, collation: Option<ObjectName> },
 }
 
 pub struct NewColumn {

@@ -280,6 +280,15 @@ pub struct CopyFiles {
     pub path: String,
     /// How they are written, unless that is in Parquet.
     pub style: Option<CopyStyle>,
+    /// The options that only files have.
+    pub options: FileOptions,
+}
+
+/// The options of a `COPY` from a path, whatever its format.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileOptions {
+    /// `PLAIN_FILES`: whether all rows of a Parquet file are live, even if a table format's writer has made it.
+    pub are_plain: bool,
 }
 
 /// `COPY ... FROM STDIN`.

@@ -396,7 +396,7 @@ impl Type {
             Self::Character(None) => self.to_string().replace("character", "bpchar"),
             _ => self.to_string(),
         };
-        Column { name, data_type: self.data_type(), sql_type, not_null: false, default: None }
+        Column { name, data_type: self.data_type(), sql_type, not_null: false, default: None, collation: None }
     }
 
     /// Whether stored values sort as SQL's do, and can be compared at all.

@@ -387,5 +387,5 @@ pub(super) fn column(name: String, data_type: DataType) -> Column {
         DataType::Int32 => "integer",
         _ => "bigint",
     };
-    Column { name, data_type, sql_type: sql_type.into(), not_null: false, default: None }
+    Column { name, data_type, sql_type: sql_type.into(), not_null: false, default: None, collation: None }
 }

@@ -45,6 +45,8 @@ pub struct Producer {
     pub replaces_nulls: bool,
     /// Whether the table has rows from elsewhere, of which its history knows nothing.
     pub is_attached: bool,
+    /// Whether the table has rows from an earlier release that have yet to be checked.
+    pub awaits_check: bool,
 }
 
 impl Producer {
@@ -94,6 +96,27 @@ impl Producer {
             doubt.into_iter().for_each(|doubt| doubts.entry(doubt).or_default().push(column));
         }
         doubts
+    }
+
+    /// The doubts that a message of Debezium's could raise about these `columns`, whatever its settings were then. Messages with a
+    /// registry surely have schemas.
+    pub fn possible_doubts(
+        &self,
+        columns: &[Column],
+        has_schemas: bool,
+        history: &ArrayHistory,
+    ) -> Vec<(Doubt, usize)> {
+        let of_column = |(column, Column { ty, declared, is_nullable, .. }): (usize, &Column)| {
+            let has_placeholder = declared.has_placeholder || history.with_placeholder.contains(&column);
+            [
+                (Doubt::NullArray, self.omits_values && ty.element().is_some() && !has_placeholder),
+                (Doubt::Months, ty.element().unwrap_or(*ty) == Type::Interval && declared.interval_unit.is_none()),
+                (Doubt::Default, self.replaces_nulls && *is_nullable && !has_schemas),
+            ]
+            .map(|(doubt, is_possible)| (is_possible && !declared.is_ignored).then_some((doubt, column)))
+        };
+        let doubts = columns.iter().enumerate().flat_map(of_column).flatten();
+        doubts.filter(|_| self.is_debezium || history.is_from_debezium).collect()
     }
 
     fn of_null(&self, row: &Object, column: usize, is_whole: bool, history: &ArrayHistory) -> Option<Doubt> {

@@ -46,8 +46,8 @@ pub struct Findings {
     pub unread_fields: UnreadFields,
     /// The columns for which it has a value that may be false, in the order of their doubts.
     pub doubted: Vec<(Doubt, usize)>,
-    /// The columns for which it has an interval.
-    pub intervals: Vec<usize>,
+    /// The columns that its schema shows to have no default.
+    pub without_default: Vec<usize>,
 }
 
 /// Gives one table's messages their meaning.
@@ -86,6 +86,7 @@ impl Interpreter {
                 && target.types().into_iter().any(may_be_large),
             replaces_nulls,
             is_attached: source.is_some_and(|source| source.attached.is_some()),
+            awaits_check: source.and_then(|it| it.unread_fields.as_ref()).is_some_and(UnreadFields::awaits_check),
         };
         let may_lack_rows = target.relation.has_option("history", "partial")
             || source.is_some_and(|source| source.attached.is_none() && source.option("start_at").is_some())
@@ -125,6 +126,12 @@ impl Interpreter {
     pub fn take_used_schemas(&mut self) -> Vec<UsedSchema> {
         let schemas = self.parser.schemas.iter_mut().flatten().zip(&self.events.history.schemas);
         schemas.flat_map(|(schemas, known)| schemas.take_used(known)).collect()
+    }
+
+    /// See [`Producer::possible_doubts`].
+    pub fn possible_doubts(&self) -> Vec<(Doubt, usize)> {
+        let has_schemas = self.parser.schemas.iter().any(Option::is_some);
+        self.producer.possible_doubts(&self.parser.reader.columns.all, has_schemas, &self.events.history.arrays)
     }
 
     pub fn history(&self) -> &History {
@@ -275,8 +282,8 @@ impl<'a> Parsed<'a> {
         };
         let doubts = producer.doubts(row, event.is_some_and(|it| it.op == "r"), may_be_left_out, &history.arrays);
         findings.doubted.extend(doubts.into_iter().flat_map(|(doubt, all)| all.into_iter().map(move |it| (doubt, it))));
-        let has_interval = |&it: &usize| columns[it].ty == Type::Interval && row.presence(it) == Presence::Value;
-        findings.intervals.extend((0..columns.len()).filter(has_interval));
+        let lacks_default = |&it: &usize| row.field(it).is_some_and(|it| it.default.is_none() || !it.is_optional);
+        findings.without_default.extend((0..columns.len()).filter(|_| producer.awaits_check).filter(lacks_default));
     }
 
     fn new_row(&self) -> Option<&Object<'_>> {

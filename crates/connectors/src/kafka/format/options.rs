@@ -7,7 +7,6 @@ use seamline_core::catalog::Relation;
 use seamline_core::unread_fields::PARTIAL_COLUMNS;
 use seamline_sql::Type;
 
-use super::path;
 use super::position::Position;
 use crate::options::{Options, invalid};
 
@@ -102,7 +101,7 @@ impl Declarations {
             return Err(invalid("the option \"unavailable_value\" needs a table with a PRIMARY KEY; remove it"));
         }
         for (column, alias) in items(table, "field_aliases").filter_map(|item| item.rsplit_once('=')) {
-            path::check_notation(column.trim(), alias.trim()).map_err(invalid)?;
+            seamline_core::field_alias::check_notation(column.trim(), alias.trim()).map_err(invalid)?;
         }
         for name in ["time_unit", "decimal_mode", "binary_mode"] {
             for (column, _) in items(table, name).filter_map(|item| item.rsplit_once('=')) {

@@ -33,7 +33,7 @@ pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use super::collation::Collation;
 use super::{Binder, Parameter, bounded_value};
-use crate::error::{TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
+use crate::error::{UNDEFINED_PARAMETER, unsupported};
 use crate::scalar::{Comparison, Function, Patterns, Scalar};
 use crate::value::{Foreign, Numeric, Type};
 
@@ -269,9 +269,6 @@ impl Binder<'_> {
             }
             Expr::Collate { expr, collation } if let Some(collation) = Collation::named(collation) => {
                 let value = self.scalar(expr)?;
-                if !value.ty.is_collatable() {
-                    return Err(TYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty)));
-                }
                 self.collate(value, collation)
             }
             Expr::Extract { field, expr, .. } => {

@@ -216,6 +216,8 @@ impl Binder<'_> {
             }
             (item, alias) => alias.map(FromItem::alias).or(item),
         };
+        self.note_collations(&table.rel);
+        self.in_c.ctypes.make_implicit(table.vars());
         let Table { rel, columns } =
             table.renamed(alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name))?;
         let names = columns.into_iter().map(|column| Name::new(item.clone(), column.name, column.var));
@@ -278,6 +280,7 @@ impl Binder<'_> {
                 } else {
                     let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
                     let table = self.scan(Source::Relation(id, relation.clone()), columns);
+                    self.in_c.ctypes.note_stored(&table.vars(), &relation.columns);
                     self.retyped(table, relation)?
                 };
                 self.refer(id, relation, written, has_alias, table.vars());

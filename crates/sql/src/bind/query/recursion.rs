@@ -73,6 +73,8 @@ impl Binder<'_> {
             Vec::from_iter(base.columns.iter().zip(&types).map(column))
         });
         refuse([(work.is_empty(), "a set operation without columns")])?;
+        self.note_collations(&base.rel);
+        work.iter().zip(base.vars()).for_each(|(own, first)| self.in_c.ctypes.derive(own.var, &first.into()));
         let id = work[0].var.id;
         let rel = Rel::Scan(Source::WorkTable(id, Vec::new()), work.iter().map(|column| column.var).zip(0..).collect());
         // The step runs many times, so any `WITH` query that it reads is read again.

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use arrow::array::new_null_array;
-use datafusion::sql::sqlparser::ast::{DataType, Expr, ObjectName};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::catalog::{Catalog, Column, ColumnChange, Constant, Kind, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::{RelationId, Result, SqlState};
 
 use crate::bind::expr::time::declared_column;
-use crate::bind::{Binder, Table};
+use crate::bind::{Binder, Table, collation};
 use crate::error::{refuse, unsupported};
 use crate::parse::{Alteration, NewColumn, fold, reparse};
 use crate::scalar::Scalar;
@@ -75,8 +75,10 @@ impl Binder<'_> {
                     ColumnChange::Drop { name: column.clone(), if_exists, cascade }
                 }
                 Alteration::Type { .. } if if_exists && self.existing(table).is_err() => continue,
-                Alteration::Type { name, to } => {
-                    self.widened_column(self.existing(table)?.1, name, to, &alterations[..place])?
+                Alteration::Type { name, to, collation } => {
+                    let mut declared = declared_column(name.clone(), to)?;
+                    collation.iter().try_for_each(|it| collation::declare(&mut declared, it))?;
+                    self.widened_column(self.existing(table)?.1, declared, &alterations[..place])?
                 }
             };
             commands.push(Command::AlterTable { name: name.clone(), if_exists, change });
@@ -113,7 +115,7 @@ impl Binder<'_> {
     }
 
     /// Fits the query of a view to the stored columns of the `old` one that it replaces, so that the old one's readers can go
-    /// on. Columns are matched by name and type; the others are dropped or added. Returns the query, and the relation so changed.
+    /// on. Columns are matched by name, type and collation; the others are dropped or added. Returns the query, and the relation so changed.
     pub(in crate::bind) fn in_place_of(
         &mut self,
         (id, old): (RelationId, &Relation),
@@ -122,9 +124,10 @@ impl Binder<'_> {
         let mut new = old.clone();
         let mut values = Vec::from_iter(old.columns.iter().map(|column| Scalar::null(Type::of(column))));
         let mut visible = Vec::new();
-        for output in &query.columns {
-            let (column, value) = (output.var.ty.column_named(output.name.clone()), Scalar::from(output.var));
-            let same = old.position(&column.name).filter(|&index| {
+        for (column, var) in self.columns_of(&query).into_iter().zip(query.vars()) {
+            let value = Scalar::from(var);
+            let namesake = old.position(&column.name).filter(|&it| old.columns[it].collation == column.collation);
+            let same = namesake.filter(|&index| {
                 // The new value's own type serves reads better, so it gives way only to a column that must stay.
                 let stored = Type::of(&old.columns[index]);
                 stored == value.ty || holds(stored, value.ty) && is_used(self.context.catalog, id, index)
@@ -144,19 +147,13 @@ impl Binder<'_> {
     }
 
     /// The `table` is as it was before the statement, so the column must not be one that its `earlier` parts have dropped.
-    fn widened_column(
-        &self,
-        table: &Relation,
-        name: &str,
-        to: &DataType,
-        earlier: &[&Alteration],
-    ) -> Result<ColumnChange> {
+    fn widened_column(&self, table: &Relation, declared: Column, earlier: &[&Alteration]) -> Result<ColumnChange> {
+        let name = &declared.name;
         let is_dropped =
             earlier.iter().any(|it| matches!(it, Alteration::Drop { name: dropped, .. } if dropped == name));
         let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
         let position = table.position(name).filter(|_| !is_dropped);
         let column = &table.columns[position.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
-        let declared = declared_column(name.into(), to)?;
         let (from, to) = (Type::of(column), Type::of(&declared));
         let is_wider = match (from, to) {
             _ if Type::precision_of(&declared).unwrap_or(6) < Type::precision_of(column).unwrap_or(6) => false,

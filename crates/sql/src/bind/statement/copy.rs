@@ -5,7 +5,7 @@ use seamline_core::{Result, SqlState};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::read::Field;
 use crate::statement::Statement;
-use crate::statement::write::{CopyEncoding, CopyFormat, CopyStyle, Target};
+use crate::statement::write::{CopyEncoding, CopyFormat, CopyStyle, FileOptions, Target};
 use crate::value::{array, parse_boolean};
 
 /// What is copied.
@@ -72,18 +72,36 @@ pub fn export(rows: Statement, path: &str, options: &[(String, Option<String>)])
     }
 }
 
-/// None for Parquet.
-pub fn style_of_files(path: &str, options: &[(String, Option<String>)], target: &Target) -> Result<Option<CopyStyle>> {
-    (!is_parquet(path, options)?).then(|| style(options, Copied::Into(target))).transpose()
+/// The style is none for Parquet.
+pub fn style_of_files(
+    path: &str,
+    options: &[(String, Option<String>)],
+    target: &Target,
+) -> Result<(Option<CopyStyle>, FileOptions)> {
+    check_distinct(options)?;
+    let (plain, options): (Vec<_>, Vec<_>) = options.iter().cloned().partition(|(name, _)| name == "plain_files");
+    let are_plain = plain.first().map_or(Ok(false), |(_, value)| boolean(value.as_deref().unwrap_or("true")))?;
+    let style = (!is_parquet(path, &options)?).then(|| style(&options, Copied::Into(target))).transpose()?;
+    refuse([(are_plain && style.is_some(), "PLAIN_FILES outside Parquet")])?;
+    Ok((style, FileOptions { are_plain }))
+}
+
+fn check_distinct(options: &[(String, Option<String>)]) -> Result<()> {
+    match options.iter().enumerate().any(|(place, (name, _))| options[..place].iter().any(|other| other.0 == *name)) {
+        true => Err(SqlState::SYNTAX_ERROR.error("conflicting or redundant options")),
+        false => Ok(()),
+    }
+}
+
+fn boolean(value: &str) -> Result<bool> {
+    parse_boolean(value).map_err(|error| SqlState::SYNTAX_ERROR.error(error.message))
 }
 
 pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<CopyStyle> {
     let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
-    for (place, (name, _)) in options.iter().enumerate() {
+    check_distinct(options)?;
+    for (name, _) in options {
         match name.as_str() {
-            _ if options[..place].iter().any(|other| other.0 == *name) => {
-                return Err(SqlState::SYNTAX_ERROR.error("conflicting or redundant options"));
-            }
             "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
             "encoding" | "force_null" | "force_not_null" | "force_quote" => {}
             _ => return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
@@ -128,10 +146,7 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
             "in COPY TO or binary COPY, an encoding other than UTF8",
         ),
     ])?;
-    let header = option("header")
-        .filter(|_| !matches_header)
-        .map_or(Ok(matches_header), parse_boolean)
-        .map_err(|error| SqlState::SYNTAX_ERROR.error(error.message))?;
+    let header = option("header").filter(|_| !matches_header).map_or(Ok(matches_header), boolean)?;
     let (delimiter, quote) = (byte("delimiter", if is_csv { b',' } else { b'\t' })?, byte("quote", b'"')?);
     if if is_csv { delimiter == quote } else { b"\\.".contains(&delimiter) || delimiter.is_ascii_alphanumeric() } {
         return Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))));

@@ -22,7 +22,7 @@ use seamline_core::{RelationId, Result, SqlState};
 
 use super::expiry::take_expiry;
 use super::index_key;
-use crate::bind::collation::Collation;
+use crate::bind::collation;
 use crate::bind::columns::{FromItem, ItemKind};
 use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, MAX_COLUMNS, Scope, Zones, shown_columns};
@@ -36,11 +36,7 @@ use crate::statement::serial::serial_default;
 use crate::value::Type;
 use crate::value::zone::Zone;
 
-fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
-    checked(fields.map(|(name, ty)| ty.column_named(name)))
-}
-
-/// The same columns, if a relation can have them.
+/// These columns, if a relation can have them.
 fn checked(given: impl IntoIterator<Item = Column>) -> Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
     for column in given {
@@ -178,7 +174,7 @@ impl<'a> Binder<'a> {
         Ok(Relation { key_name, ..Relation::new(name, columns, Kind::Table { key }) })
     }
 
-    /// Gives a column of a `table` its default and its `NOT NULL`.
+    /// Gives a column of a `table` its default, its collation and its `NOT NULL`.
     fn apply_options(&mut self, table: &str, definition: &NewColumn, column: &mut Column) -> Result<()> {
         let NewColumn { name: _, data_type, options, default } = definition;
         let (ty, serial) = (Type::of(column), serial_default(table, &column.name));
@@ -199,7 +195,7 @@ impl<'a> Binder<'a> {
                 ColumnOption::Generated { .. } => {
                     return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
                 }
-                ColumnOption::Collation(collation) if Collation::named(collation).is_some() => {}
+                ColumnOption::Collation(name) => collation::declare(column, name)?,
                 other => return Err(unsupported(other)),
             }
         }
@@ -250,7 +246,7 @@ impl<'a> Binder<'a> {
         // Its rows are those of this epoch, whatever becomes of the relations that they are read from.
         self.binding.take();
         let table = self.table(table.rel, values)?;
-        let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
+        let columns = checked(self.columns_of(&table))?;
         let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
         Ok((relation, self.finish(table)))
     }
@@ -264,7 +260,7 @@ impl<'a> Binder<'a> {
         let table = table
             .renamed(&view.columns)
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
-        let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
+        let columns = checked(self.columns_of(&table))?;
         let (table, in_place) =
             match view.replace.then(|| self.replaced_under_readers(&name)).flatten().filter(|_| self.in_view) {
                 Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,

@@ -177,6 +177,7 @@ impl Binder<'_> {
         let item = alias
             .map_or_else(|| FromItem { name: name.into(), kind: ItemKind::Relation(schema.into()) }, FromItem::alias);
         let row = Vec::from_iter(target.relation.columns.iter().map(|column| self.ids.var(Type::of(column))));
+        self.in_c.ctypes.note_stored(&row, &target.relation.columns);
         for (index, column) in shown_columns(&target.relation) {
             self.scope().names.push(Name::new(Some(item.clone()), column, row[index]));
         }

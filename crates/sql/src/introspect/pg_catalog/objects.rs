@@ -164,6 +164,7 @@ pub fn attribute_number(relation: &Relation, column: usize) -> usize {
 pub fn catalog_oid(table: &str) -> u32 {
     match table {
         "pg_class" => PG_CLASS,
+        "pg_collation" => 3456,
         "pg_database" => 1262,
         "pg_namespace" => 2615,
         "pg_rewrite" => PG_REWRITE,

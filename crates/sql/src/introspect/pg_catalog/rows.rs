@@ -6,7 +6,7 @@ use std::iter::repeat;
 use arrow::array::ArrayRef;
 use seamline_core::access::{Principal, Securable};
 use seamline_core::catalog::name::{is_temporary, split};
-use seamline_core::catalog::{Noun, Relation, Sql};
+use seamline_core::catalog::{Collation, Noun, Relation, Sql};
 use seamline_core::rights::Rights;
 use seamline_core::{Catalog, Result};
 
@@ -23,6 +23,7 @@ use crate::value::{Type, array};
 
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
+const PG_CATALOG: u32 = 11;
 const SQL_LANGUAGE: u32 = 14;
 const FIRST_OF_DEFAULTS: u32 = 1 << 28;
 
@@ -81,6 +82,10 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
         }
         "pg_attribute" => classes(catalog).iter().flat_map(|class| attributes(class, is_dumped)).collect(),
         "pg_attrdef" => defaults(catalog, is_dumped),
+        "pg_collation" => {
+            let row = |it| row![oid: collation_oid(it), collname: it.name(), collnamespace: PG_CATALOG, collowner: 10, collencoding: -1];
+            [Collation::C, Collation::CUtf8].map(row).into()
+        }
         "pg_type" => Type::all().map(type_row).collect(),
         "pg_index" if is_dumped => {
             indexes(catalog).filter(|it| !it.is_primary).map(|it| index(Index { is_ready: true, ..it })).collect()
@@ -284,9 +289,18 @@ fn attributes<'a>(class: &'a Class, is_dumped: bool) -> impl Iterator<Item = Row
             attndims: u8::from(ty.element().is_some()),
             attstorage: storage(ty),
             attnotnull: column.is_some_and(|column| column.not_null),
+            attcollation: column.and_then(definition::collation).map_or(0, collation_oid),
             atthasdef: column.is_some_and(|column| column.default.is_some()),
         ]
     })
+}
+
+/// That of `C` is PostgreSQL's. There `C.utf8` has no fixed one.
+fn collation_oid(collation: Collation) -> u32 {
+    match collation {
+        Collation::C => 950,
+        Collation::CUtf8 => 12_000,
+    }
 }
 
 fn storage(ty: Type) -> char {

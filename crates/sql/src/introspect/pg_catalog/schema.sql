@@ -238,13 +238,14 @@ SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_na
         AS numeric_scale,
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END
         AS datetime_precision,
-    NULL AS collation_name, NULL AS domain_name, 'seamline' AS udt_catalog, 'pg_catalog' AS udt_schema,
+    collname AS collation_name, NULL AS domain_name, 'seamline' AS udt_catalog, 'pg_catalog' AS udt_schema,
     typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_class c ON c.oid = attrelid
     JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    LEFT JOIN pg_catalog.pg_collation co ON co.oid = attcollation
 WHERE relkind IN ('r', 'v') AND NOT pg_is_other_temp_schema(n.oid)
     AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, SELECT WITH GRANT OPTION');
 
