@@ -168,7 +168,8 @@ def test_a_collation_does_not_change_under_a_view(cluster):
 def test_a_collation_outlasts_a_restart_and_is_shown_and_dumped(launch):
     original, copy = launch(workers=1), launch(workers=1)
     original.sql("""CREATE TABLE t (c text COLLATE "C" DEFAULT 'é', v varchar(3) DEFAULT 'é'::varchar(3) COLLATE "C",
-        n text COLLATE "C" NOT NULL DEFAULT 'é', u text COLLATE "C.utf8" DEFAULT 'é', w text DEFAULT ('é' COLLATE "C"))""")
+        n text COLLATE "C" NOT NULL DEFAULT 'é', u text COLLATE "C.utf8" DEFAULT 'é',
+        w text DEFAULT ('é' COLLATE "C"))""")
     original.kill()
     original.start()
     shown = patiently(original.value, "SHOW CREATE TABLE t")

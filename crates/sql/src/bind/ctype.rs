@@ -57,8 +57,10 @@ impl Tables {
 /// What the binder knows of ctypes so far.
 #[derive(Clone, Default)]
 pub(super) struct Ctypes {
-    /// The computed columns that don't have the default.
+    /// The columns that don't have the default.
     columns: BTreeMap<Id, Origin>,
+    /// Those of them that have become columns of an item of `FROM`.
+    implicit: BTreeSet<Id>,
     tables: Tables,
     /// The default of the view whose query is being bound.
     pub of_view: Option<Ctype>,
@@ -92,7 +94,10 @@ impl Ctypes {
             _ if !value.ty.element().unwrap_or(value.ty).is_collatable() => None,
             _ if in_default.contains(value) => Some(Origin::Default),
             Node::Literal(_) => of_type,
-            Node::Column(id) => self.columns.get(id).copied().or(of_type).or(Some(Origin::Default)),
+            Node::Column(id) => match self.columns.get(id).copied() {
+                Some(Origin::Collate(ctype)) if self.implicit.contains(id) => Some(Origin::Implicit(ctype)),
+                origin => origin.or(of_type).or(Some(Origin::Default)),
+            },
             Node::Call(Function::Unicode(Unicode::Collate), _) => Some(Origin::Collate(Ctype::Unicode)),
             Node::Call(Function::Unicode(Unicode::CollateC), _) => Some(Origin::Collate(Ctype::Ascii)),
             Node::Call(_, operands) => operands.iter().filter_map(|it| self.of(it, in_default)).max().or(of_type),
@@ -108,11 +113,7 @@ impl Ctypes {
 
     /// Notes that a query's outputs are now the columns of an item of `FROM`, where a `COLLATE` in them no longer comes first.
     pub fn make_implicit(&mut self, outputs: impl IntoIterator<Item = Var>) {
-        for var in outputs {
-            if let Some(&Origin::Collate(ctype)) = self.columns.get(&var.id) {
-                self.columns.insert(var.id, Origin::Implicit(ctype));
-            }
-        }
+        self.implicit.extend(outputs.into_iter().map(|var| var.id).filter(|id| self.columns.contains_key(id)));
     }
 
     /// Notes the collations of a relation's stored `columns`, which these `vars` stand for.
