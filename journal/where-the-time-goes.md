@@ -8,3 +8,66 @@ Written before the runs. On one machine no byte crosses a network, workers share
 2. **24 workers,** each with 42M rows and 25,000 changes a second under 900 views. Stored shipments have never run over real links. Do the standard run's eight views become ready, and in what time?
    If not, the next run would show nothing more, and is not made.
 3. **120 such workers.** How long does each view take, beside the limit of that hardware? In each phase, when have half, 90% and all of the workers finished? Are they busy, held up by a few, or waiting, and for what?
+
+**The tables are of 24 workers, not 120.** The third run [never began](#the-run-on-120-that-never-began). The tables had 1 billion rows and 23 GB, not 4 TB, as a machine's disk holds no more.
+
+## Before the redesign
+
+One run of `e863ec0b`, with the commands of [large-runs.md](../docs/large-runs.md#where-the-time-goes) and seed 24. Workers had 5 cores, and each had a host of 4 for the bucket. They were virtual machines of uneven speed, with a tunnelled network.
+The eight views were created in turn under 600,000 changes a second. All were exact, and so was one standing view of each family.
+
+**They took 24.5 s, which is 20 times the limit.** On two workers with the same share each, they took 14.1 s.
+
+| view | ready, s | the limit, s | MB that a worker must read | MB that it emitted | core-seconds of its steps | epochs |
+| --- | --: | --: | --: | --: | --: | --: |
+| speeding | 1.76 | 0.10 | 84 | 2.0 | 0.18 | 8 |
+| carrier_bids | 3.67 | 0.22 | 218 | 12.7 | 0.71 | 12 |
+| best_bid | 2.63 | 0.37 | 269 | 26.4 | 0.46 | 11 |
+| lane_market | 3.25 | 0.10 | 357 | 1.9 | 1.56 | 13 |
+| region_daily | 3.08 | 0.09 | 336 | 0.6 | 0.74 | 11 |
+| lane_shippers | 4.74 | 0.19 | 34 | 10.4 | 0.41 | 18 |
+| lane_top_loads | 2.76 | 0.08 | 84 | 0.0 | 0.01 | 9 |
+| bid_depth | 2.60 | 0.08 | 33 | 0.0 | 0.02 | 8 |
+| **in all** | **24.5** | **1.2** | | | 4.1 | 90 |
+
+*The limit* is one durable commit, plus the longer of reading and sending. The commit is the run's quickest upload and its quickest publication, 28 and 47 ms. Reading is the needed columns at their declared widths, at the 19 GB/s that one core of such a machine
+read from memory. Sending is what the steps emitted, at a link's [90 MB/s](rehearsal.md). Today's operators would add 1.1 s in all, on the 3.7 cores that the standing load leaves.
+
+The phases, summed over the eight views. Each counts from when all workers had ended the one before. The shares are percent of the workers' cores, until 90% had ended the phase; those from "for an epoch" on are idle.
+
+|  | half, s | 90% | last | computing | sending | on disk | stolen | for an epoch | for an upload | for other workers | for the rest | most often last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| defined | 2.52 | 2.61 | 2.84 | 22 | 7 | 0 | 9 | 53 | 3 | 2 | 4 | worker 9 (2), worker 19 (2) |
+| stage 1: scanned | 0.65 | 1.56 | 1.91 | 48 | 8 | 0 | 5 | 3 | 2 | 30 | 3 | worker 9 (4), worker 4 (1) |
+| stage 1: delivered | 0.85 | 1.43 | 2.88 | 11 | 8 | 0 | 7 | 12 | 18 | 32 | 12 | worker 13 (3), worker 9 (2) |
+| later stages: scanned | 2.66 | 2.90 | 3.16 | 20 | 8 | 0 | 8 | 35 | 7 | 6 | 17 | worker 19 (3), worker 9 (1) |
+| later stages: delivered | 1.29 | 1.46 | 1.77 | 16 | 7 | 0 | 8 | 33 | 1 | 10 | 25 | worker 19 (2), worker 9 (1) |
+| admitted | 4.88 | 4.99 | 5.06 | 24 | 7 | 0 | 9 | 56 | 1 | 2 | 1 | worker 13 (2), worker 6 (2) |
+| committed and read | 6.87 | 6.87 | 6.87 | 10 | 7 | 0 | 9 | 18 | 15 | 0 | 41 |  |
+| in all | 19.71 | 21.81 | 24.49 | 19 | 7 | 0 | 8 | 33 | 7 | 6 | 18 | worker 9 (12), worker 19 (10) |
+
+- *Computing* is the worker's process, with the standing views, which take 14 of those 19%. *Sending* is all else that the machine ran: the kernel's network and the tunnel. *Stolen* is what its host gave to others.
+- A worker waits *for an epoch* while it runs one, mostly for its peers' frames; *for other workers* once it has ended the phase; and *for the rest* while no barrier has come, or the leader or the reader is at work.
+- A worker logs a finished step only between epochs, so "scanned" can be late by the rest of an epoch.
+
+**The long tail is 2.7 s, or 11%.** The last workers had no more work: changes and emitted bytes were within 1% on all 24. They had slower machines. The hosts of workers 9 and 19 took 0.6 and 1.2 of their 5 cores, against 0.2 at the median. There was no fault.
+
+| single requests, ms | typical | the slowest 1% |
+| --- | --: | --: |
+| staleness, at each 0.2 s | 2,400 | 4,400 |
+| a data epoch | 610 | 1,060 |
+| an epoch without data | 41 | 115 |
+| a worker's upload | 162 | 562 |
+| the leader's publication | 105 | 305 |
+
+**So the machines mostly waited, and coordination has to change.** The first stage's scans end after 8% of the time. A view needs 11 epochs, and any of them can queue behind a data epoch, in which the median worker is busy for 170 of 610 ms.
+The trial takes 21%, and the commit with the first read 28%.
+
+Building the 900 standing views took 108 s, and there the bucket is the bound: its hosts moved 140 MB/s each way, while the workers used 2.1 of their 5 cores.
+
+## The run on 120 that never began
+
+253 machines were started. The programs, 370 MB for each, failed to reach 20 of them in five minutes, and 6 in another five. Those few hardly answered their peers either. The cluster waited for all 120 workers and for each one's own gateway, so it never formed.
+We gave it back after 16 minutes and 329 core-hours, with no result, to keep enough for the whole day. Two of those minutes were our own mistake: we waited for the benchmark without first reading whether every machine had started.
+
+Next time: send each machine only its own program, compressed. Borrow a few more machines than are needed, time a trivial command on all, and write the lists of hosts from those that answered quickly.

@@ -1,13 +1,14 @@
-"""Prints where the time of a benchmark's new views went, as Markdown tables. docs/large-runs.md says how to record the input.
+"""Prints where the time of a benchmark's new views went, as Markdown tables. docs/large-runs.md describes the input.
 
-A view's build is cut into phases, which each worker ends at a time of its own. Until 90% of the workers have ended a phase,
-each moment of their cores is counted as computing, sending, on disk or waiting. What a worker waits for follows from its log.
+A view's build is cut into phases, which each worker ends at a time of its own. Until 90% of the workers have ended a
+phase, each moment of their cores is counted as computing, sending, on disk or waiting. What a worker waits for follows
+from its log.
 """
 
 import argparse
 import json
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -24,7 +25,16 @@ TICK_S = 0.01
 UNITS = {"s": 1.0, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
 READY = re.compile(r"^([\d.]+) (\w+) is ready after ([\d.]+) s$", re.MULTILINE)
 STAGE = re.compile(r"\((\d+), (\d+), (true|false),")
-USES = ["computing", "sending", "on disk", "stolen", "for an epoch", "for an upload", "for other workers", "for the rest"]
+USES = [
+    "computing",
+    "sending",
+    "on disk",
+    "stolen",
+    "for an epoch",
+    "for an upload",
+    "for other workers",
+    "for the rest",
+]
 
 
 def seconds(duration: str) -> float:
@@ -69,7 +79,7 @@ class Worker:
         return np.diff(np.interp(ticks, self.samples["time"], self.samples[column]))
 
     def uses(self, span: Span, done_at: float) -> Counter[str]:
-        """The seconds of its cores in `span`, by their use. It has nothing left to do for the phase from `done_at` on."""
+        """The milliseconds of its cores in `span`, by their use. It has ended the phase at `done_at`."""
         ticks = np.arange(span[0], span[1] + TICK_S, TICK_S)
         program, idle, now = self.gains("program", ticks), self.gains("idle", ticks), ticks[:-1]
         uses = {
@@ -108,32 +118,45 @@ def within(times: Times, spans: list[Span]) -> NDArray[np.bool_]:
     return np.searchsorted(starts, times, "right") > np.searchsorted(ends, times, "right")
 
 
-def row(*cells: object) -> None:
-    print("|", " | ".join(map(str, cells)), "|")
+@dataclass
+class Phase:
+    """One phase of one view's build, or the sum of several."""
+
+    #: The seconds until half of the workers, 90% and all had ended it, from when all had ended the phase before.
+    ends: Times = field(default_factory=lambda: np.zeros(3))
+    uses: Counter[str] = field(default_factory=Counter)
+    #: How often each worker was the last.
+    last: Counter[str] = field(default_factory=Counter)
+
+    def __add__(self, other: "Phase") -> "Phase":
+        return Phase(self.ends + other.ends, self.uses + other.uses, self.last + other.last)
+
+    def cells(self) -> list[str]:
+        shares = (f"{100 * self.uses[use] / max(1, self.uses.total()):.0f}" for use in USES)
+        last = ", ".join(f"{name} ({count})" for name, count in self.last.most_common(2))
+        return [*(f"{end:.2f}" for end in self.ends), *shares, last]
 
 
-def shares(uses: Counter[str]) -> list[str]:
-    return [f"{100 * uses[use] / max(1, uses.total()):.0f}" for use in USES]
-
-
-def print_view(name: str, sent: float, readable: float, workers: list[Worker]) -> Counter[str]:
-    """Prints a row for each phase. Returns the use of the cores up to the phases' 90%."""
+def phases(sent: float, readable: float, workers: list[Worker]) -> dict[str, Phase]:
+    """The phases of the view whose CREATE was `sent` then, in order."""
     earlier = {view for at, stages in workers[0].stages if at < sent for view in stages}
     view = min(view for at, stages in workers[0].stages if at >= sent for view in stages if view not in earlier)
-    ends = [worker.phase_ends(view, sent) for worker in workers]
-    step_times = [sum(took for _, other, _, took in worker.steps if other == view) for worker in workers]
-    began, in_all = sent, Counter[str]()
-    for phase in ends[0]:
-        times = np.array([end[phase] for end in ends])
+    ends = [worker.phase_ends(view, sent) | {"committed and read": readable} for worker in workers]
+    began, found = sent, {}
+    for name in ends[0]:
+        times = np.maximum([end[name] for end in ends], began)
         half, most, last = np.percentile(times, [50, 90, 100])
         uses = sum((worker.uses((began, most), at) for worker, at in zip(workers, times, strict=True)), Counter[str]())
-        slowest = int(times.argmax())
-        why = f"{workers[slowest].name}, {step_times[slowest] / np.median(step_times):.1f}"
-        row(name, phase, *(f"{at - sent:.2f}" for at in (half, most, last)), *shares(uses), why)
-        began, in_all = max(began, most), in_all + uses
-    uses = sum((worker.uses((began, readable), readable) for worker in workers), Counter[str]())
-    row(name, "committed and read", "", "", f"**{readable - sent:.2f}**", *shares(uses), "")
-    return in_all + uses
+        slowest = Counter([workers[times.argmax()].name] if last > most else [])
+        found[name], began = Phase(np.array([half, most, last]) - began, uses, slowest), last
+    return found
+
+
+def print_table(rows: dict[str, Phase]) -> None:
+    columns = ["", "half, s", "90%", "last", *USES, "most often last"]
+    for cells in [columns, ["---"] * len(columns), *([name, *phase.cells()] for name, phase in rows.items())]:
+        print("|", " | ".join(cells), "|")
+    print()
 
 
 def main() -> None:
@@ -142,13 +165,14 @@ def main() -> None:
     parser.add_argument("workers", type=Path, nargs="+", help="a folder for each, with node.log and samples.csv")
     options = parser.parse_args()
     workers = [Worker.read(folder) for folder in options.workers]
-    columns = ["view", "phase", "half, s", "90%", "last", *USES, "the last, and its steps' time over the median"]
-    row(*columns)
-    row(*["---"] * len(columns))
-    in_all = Counter[str]()
-    for at, name, took in READY.findall(options.bench.read_text()):
-        in_all += print_view(name, float(at) - float(took), float(at), workers)
-    row("all", "", "", "", "", *shares(in_all), "")
+    by_view, by_kind = {}, defaultdict[str, Phase](Phase)
+    for at, view, took in READY.findall(options.bench.read_text()):
+        for name, phase in phases(float(at) - float(took), float(at), workers).items():
+            by_view[f"{view}: {name}"] = phase
+            by_kind[re.sub(r"^stage (?!1:)\d+", "later stages", name)] += phase
+    print_table(by_view)
+    by_kind.update({name: by_kind.pop(name) for name in ("admitted", "committed and read")})
+    print_table(by_kind | {"in all": sum(by_kind.values(), Phase())})
 
 
 if __name__ == "__main__":
