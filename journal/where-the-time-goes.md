@@ -60,7 +60,7 @@ The phases, summed over the eight views. Each counts from when all workers had e
 | a worker's upload | 162 | 562 |
 | the leader's publication | 105 | 305 |
 
-**So the machines mostly waited, and coordination has to change.** The first stage's scans end after 8% of the time. A view needs 11 epochs, and any of them can queue behind a data epoch, in which the median worker is busy for 170 of 610 ms.
+**So the machines mostly waited, and coordination has to change.** The first stage's scans take 8% of the time. A view needs 11 epochs, and any of them can queue behind a data epoch, in which the median worker is busy for 170 of 610 ms.
 The trial takes 21%, and the commit with the first read 28%.
 
 Building the 900 standing views took 108 s, and there the bucket is the bound: its hosts moved 140 MB/s each way, while the workers used 2.1 of their 5 cores.
