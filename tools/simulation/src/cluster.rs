@@ -303,6 +303,8 @@ impl Cluster {
     }
 }
 
+/// Whether the seed limits views' processor time. Each reading of that then takes 10 µs, so that all views have some.
+pub static LIMITS_CPU: AtomicBool = AtomicBool::new(false);
 static IS_WORK_FREE: AtomicBool = AtomicBool::new(false);
 
 /// From now on, no view has a reason to trail.
@@ -314,6 +316,7 @@ pub fn end_costly_work() {
 /// milliseconds of the `stall`, every piece is too much even for a single row.
 fn erratic_processor_time(stall: Range<u64>) -> Duration {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
+    static MICROS: AtomicU64 = AtomicU64::new(0);
     static LAST_MILLIS: AtomicU64 = AtomicU64::new(0);
     let (millis, is_free) = (clock::now().as_millis() as u64, IS_WORK_FREE.load(Ordering::Relaxed));
     // They are spaced, or a single row's work could meet enough of them to add up to a stall.
@@ -326,5 +329,6 @@ fn erratic_processor_time(stall: Range<u64>) -> Duration {
         LAST_MILLIS.store(millis, Ordering::Relaxed);
         SECONDS.fetch_add(6, Ordering::Relaxed);
     }
-    Duration::from_secs(SECONDS.load(Ordering::Relaxed))
+    let micros = MICROS.fetch_add(10 * u64::from(LIMITS_CPU.load(Ordering::Relaxed)), Ordering::Relaxed);
+    Duration::from_secs(SECONDS.load(Ordering::Relaxed)) + Duration::from_micros(micros)
 }

@@ -20,6 +20,7 @@
 //! producers send other rows under old offsets. The seeds in [`ZONED`] don't evolve. Their workers have zones, and they end
 //! with a slow worker and the loss of a zone. In those that are also in [`FAIL_SLOW`], its processor, its uploads or its links are
 //! slow, after those of all workers have been. In those in [`MOST_AIL`], all workers but one fail their pings, or turn slow.
+//! In the seeds in [`LIMITED`], all work takes a little processor time, and views now and then get a `view_cpu_limit`.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -54,6 +55,7 @@ const ZONED: Range<u64> = 6_000_000..7_000_000;
 const FAIL_SLOW: Range<u64> = 6_500_000..7_000_000;
 const MOST_AIL: Range<u64> = 6_300_000..6_400_000;
 const UPGRADED: u64 = 8_000_000;
+const LIMITED: Range<u64> = 8_900_000..9_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -111,6 +113,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     tracing_subscriber::registry().with(log).with(marks::FromLog(audit::suspects::note)).init();
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
+    cluster::LIMITS_CPU.store(LIMITED.contains(&seed), Ordering::Relaxed);
     scenario::run(scenario::Variant {
         is_upgraded: seed >= UPGRADED,
         is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),

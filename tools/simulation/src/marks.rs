@@ -49,6 +49,8 @@ marks! {
 
     StragglerRelieved ZoneLost SlowWorkerLeftOut PausesTolerated LeftOutForUploads LeftOutForLinks MostWorkersAiled
 
+    CpuLimited TrailedForOwnerLimit
+
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 

@@ -3,6 +3,7 @@
 
 mod placement;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
@@ -101,6 +102,7 @@ pub fn run(variant: Variant) {
         cluster.evolve(key_prefix);
         workload.extend(EVOLUTION);
     }
+    workload.extend(cluster::LIMITS_CPU.load(Ordering::Relaxed).then_some((Task::LimitCpu, 10_000)));
     if is_zoned {
         cluster.spread_over_zones();
     }
@@ -224,7 +226,7 @@ impl Scenario {
             for (index, due) in due.iter_mut().enumerate().filter(|(_, due)| **due <= clock::now()) {
                 let (task, gap) = self.workload[index];
                 *due = clock::now() + dice::millis(0..gap);
-                if task != Task::HoldCommits {
+                if !matches!(task, Task::HoldCommits | Task::LimitCpu) {
                     self.begin(task);
                 }
             }

@@ -31,6 +31,8 @@ const ONLY_EVOLVING: &[&str] = &[
 ];
 /// What only the seeds from 8,000,000 on are.
 const ONLY_UPGRADED: &[&str] = &["Upgraded", "ViewPinned", "RebuiltForUpgrade"];
+/// What only those from 8,900,000 to 9,000,000 are.
+const ONLY_LIMITED: &[&str] = &["CpuLimited", "TrailedForOwnerLimit"];
 /// What only those from 6,000,000 to 7,000,000 are.
 const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
 /// What only those from 6,500,000 to 7,000,000 are.
@@ -75,6 +77,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let ailing = String::from_utf8(simulate(&["6300000..6300010"]).stdout).unwrap();
     let is_only_ailing = |line: &&str| line.ends_with("MostWorkersAiled");
     let lines = lines.filter(|line| !is_only_ailing(line)).chain(ailing.lines().filter(is_only_ailing));
+    let limited = String::from_utf8(simulate(&["8900000..8900030"]).stdout).unwrap();
+    let is_only_limited = |line: &&str| is_among(ONLY_LIMITED, line);
+    let lines = lines.filter(|line| !is_only_limited(line)).chain(limited.lines().filter(is_only_limited));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));

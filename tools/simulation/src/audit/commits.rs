@@ -144,7 +144,9 @@ impl Audit {
                 let is_for_bulk = (Mark::TrailedForSpill.count() > 0 || is_rewritten)
                     && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(
-                    is_for_bulk || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
+                    is_for_bulk
+                        || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() + Mark::TrailedForOwnerLimit.count()
+                            > 0,
                     "{} trails for {:?}, though work is free",
                     relation.name,
                     commit.trailing.cause(id)

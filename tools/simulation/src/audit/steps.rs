@@ -125,6 +125,9 @@ impl Audit {
         );
         Mark::WritersHeldBack.hit_if(!report.held_back.is_empty());
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
+        let is_over_limit = report.builds.iter().any(|build| build.overrun == Some(Overrun::OwnerLimit));
+        assert!(!is_over_limit || Mark::CpuLimited.count() > 0, "a view trails for a limit that nobody has set");
+        Mark::TrailedForOwnerLimit.hit_if(is_over_limit);
         // No commit may show it: such a view can rejoin before the next, while its own readers still trail.
         let has_bulk = report.builds.iter().any(|build| build.overrun == Some(Overrun::BulkChange));
         Mark::TrailedForSpill.hit_if(has_bulk && Mark::PutsMaySpill.count() > 0);

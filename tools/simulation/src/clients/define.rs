@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::DataType;
+use seamline_core::access::{AccessChange, RoleName};
 use seamline_core::binding::{Binding, Premise};
-use seamline_core::catalog::{Column, Definition, Kind, Noun, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Column, Definition, Kind, Noun, Placement, Relation, VIEW_CPU_LIMIT, View, ViewState};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
 use seamline_core::index::Truncation;
@@ -245,6 +246,9 @@ impl Session {
 
     pub(super) async fn release(&self) -> Result<()> {
         self.worker.command(Command::HoldCommits(false)).await?;
+        if Mark::CpuLimited.count() > 0 {
+            self.set_cpu_limit(None).await?;
+        }
         let is_tight = |limit, rows| limit < AMPLE_RATE || limit * AMPLE_SECONDS < rows;
         for name in self.unfinished(|limit, rows| limit.is_some_and(|limit| is_tight(limit, rows))) {
             self.limit(name, None).await?;
@@ -253,6 +257,21 @@ impl Session {
         self.worker.command(Command::Flush).await?;
         assert!(self.world.audit().latest().map(|latest| latest.commit.epoch) > before, "a flush commits nothing");
         Ok(())
+    }
+
+    pub(super) async fn limit_cpu(&self) -> Result<()> {
+        Mark::CpuLimited.hit();
+        self.set_cpu_limit(Some(dice::pick(&["0.000001", "0.00003", "0.001"]))).await?;
+        sleep(dice::millis(500..8_000)).await;
+        self.set_cpu_limit(None).await
+    }
+
+    async fn set_cpu_limit(&self, cores: Option<&str>) -> Result<()> {
+        let (name, value) = (Some(VIEW_CPU_LIMIT.into()), cores.map(String::from));
+        self.worker
+            .command(Command::Access(AccessChange::Setting { role: RoleName::Public, name, value }))
+            .await
+            .map(drop)
     }
 
     async fn limit(&self, name: String, limit: Option<u64>) -> Result<()> {

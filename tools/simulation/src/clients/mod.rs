@@ -33,6 +33,8 @@ pub enum Task {
     DropView,
     SetRateLimit,
     HoldCommits,
+    /// Gives all owners a `view_cpu_limit` for a while.
+    LimitCpu,
     /// Undoes all that keeps views from finishing, and waits for a commit.
     Release,
     /// Streams as the producer with this index.
@@ -78,6 +80,7 @@ impl Session {
             Task::DropView => self.drop_view().await,
             Task::SetRateLimit => self.set_rate_limit().await,
             Task::HoldCommits => self.hold_commits().await,
+            Task::LimitCpu => self.limit_cpu().await,
             Task::Release => self.release().await,
             Task::Produce(producer) => self.produce(producer).await,
             Task::Insert => self.insert().await,
