@@ -15,6 +15,7 @@ const REGRESSIONS: &[u64] = &[
 const ONLY_EVOLVING: &[&str] = &[
     "Truncated",
     "Loaded",
+    "LoadResumed",
     "TableCopied",
     "ColumnAdded",
     "ColumnWidened",

@@ -140,7 +140,7 @@ impl Session {
                 for (rows, before) in rows[part.rows as usize..].chunks(5).zip((part.rows..).step_by(5)) {
                     let rows = self.typed(rows, &table.columns);
                     commits.push(self.worker.stage_rows(LoadPart { rows: before, ..part }, rows).await?);
-                    sleep(dice::millis(0..200)).await;
+                    sleep(dice::millis(0..1_000)).await;
                 }
                 futures::future::try_join_all(commits).await
             };
