@@ -59,6 +59,7 @@ An unpaced load of over 25 s now has that effect too, on views that are behind a
 | **The costliest views trail until the rest fit; a second bucket holds back their steps** | chosen |
 
 On the virtual clock, four views that want 1.5 cores under a limit of 0.75 took 0.76. Two of them trailed, and another team's stayed within 3.5 s, whichever were older. With no limit in effect, all eight were 23 s stale, in the same two minutes.
-After the limit was lifted, the two needed 229 s to catch up on 150 s, twice what the spare time allows; that was not traced.
+On a real worker with one thread, six views at twice a limit of 0.13 cores were never over 1.6 s ahead of it in a minute: a burst of 0.65 s, and two steps.
+After the limit was lifted on the virtual clock, the two needed 229 s to catch up on 150 s, twice what the spare time allows; that was not traced.
 
 In the first build a view that was taken out rejoined at the next barrier, as it had missed no change yet. It now waits until its owner is within the limit.

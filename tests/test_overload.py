@@ -137,7 +137,8 @@ def test_a_teams_views_at_twice_their_limit_lag_and_nobody_elses_do(launch, team
     limit = cores_of_the_team(8, ()) / 2
     cluster.sql(f"ALTER ROLE team SET view_cpu_limit = {limit:.3f}")
     until(lambda: trailing(cluster), "some of its views trail")
-    assert cores_of_the_team(20, team) < 1.3 * limit
+    # They may have a burst of five seconds, and finish two steps of half a second each.
+    assert 30 * cores_of_the_team(30, team) <= (30 + 5) * limit + 1
     assert set(throttled(cluster).values()) == {"its owner's view_cpu_limit"}
     cluster.sql("ALTER ROLE team RESET view_cpu_limit")
     until(lambda: not trailing(cluster), "all views are back")

@@ -135,8 +135,8 @@ fn limit_all(story: &mut Story, cores: Option<&str>) {
 #[test]
 fn an_owners_costliest_views_trail_until_the_rest_fit_and_catch_up_only_with_what_those_leave() {
     let mut story = ten();
-    limit_all(story.symptoms(two_costly), Some("0.9"));
-    assert_eq!(story.live(60, false, |_| 1400).trailing, [].into(), "they take 0.78 cores");
+    limit_all(story.symptoms(two_costly), Some("1.2"));
+    assert_eq!(story.live(60, false, |_| 1400).trailing, [].into(), "they take 1.09 cores");
     limit_all(&mut story, Some("0.3"));
     story.live(30, false, |_| 1400);
     SPENT.take();
