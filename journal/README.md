@@ -7,6 +7,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | new views | |
 | --- | --- |
 | [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design. Start here |
+| [where-the-time-goes](where-the-time-goes.md) | each phase of a new view on many machines, beside the hardware's limit |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
 | [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and a first trial of shared scans |
