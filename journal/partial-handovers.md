@@ -15,7 +15,6 @@ On [120 machines](day-on-120.md) no join ended in ten minutes, and on 24 they to
 | A share may be an eighth off. Only the nine workers around one that is further off are evened out. | A join among 12 to 120 workers has 7 new owners at most, of which only the newcomer lacks anything. |
 | A step moves the gains of whoever is warm. | A cold newcomer or member delays no other by over 15 s. Laggards, their counts of missed pauses, and the list of those passed over are gone. |
 | That wait runs from when a step became possible, through any generations. A worker is told again only if its gain has changed. | Among 120 busy workers with a loss every 5 s, a warm newcomer joins within six losses. With the wait restarted by each generation, it has not joined after 36. |
-| Within those 15 s, a step also waits while a backlog is shrinking. | Without the pause, a slow worker was taken back with views still 3.8 s stale, and its second epoch overran. |
 | Merges never pause. | A step takes one commit once all are warm, where it took one to begin the pause, a fetch, and one to end the generation. Four timers are gone. |
 | A worker whose lack has twice failed to fall in 10 s, and is under 128 MiB, counts as warm. | Without a pause, a fetch that always takes 1.5 s would never pass. This is the bound by which a second home is warm. |
 
@@ -32,6 +31,7 @@ keep their extra eighth, and go on pacing every epoch. So the newcomer takes fro
 | --- | --- |
 | Let a failover's generation also carry a warm newcomer's step | The failover shifts the boundary that the newcomer straddles, which would cut a neighbour's arc in two. The step follows as soon as that generation has taken data. |
 | Let members take their gains while the newcomer is cold | Its neighbours would hold a third more until it came. |
+| Put a step off while the reported backlog shrinks | Tried, for a slow worker that was taken back with views still 3.8 s stale. The run was the same to the millisecond, so the reports had not shown that backlog shrinking. |
 | Tolerate an eighth in small clusters too | A seventh worker would then add 4% of capacity in place of 17%, and evening out costs them no more. |
 
 ## A rolling restart at half of capacity

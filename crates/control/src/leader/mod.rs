@@ -366,7 +366,7 @@ impl Leader {
             };
             self.handover.set_plan(candidates, plan);
         }
-        if self.handover.advance(now, (&live.links, ownership), live.recovery.allows_a_handover(now), out) {
+        if self.handover.advance(now, (&live.links, ownership), live.recovery.is_over(now), out) {
             live.close();
         }
     }

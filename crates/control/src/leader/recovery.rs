@@ -4,7 +4,7 @@
 //! > A change that can wait does so until the cluster has had time to spare.
 //!
 //! A cluster that is overloaded never has, and a join is what it needs. So the wait ends once the cluster is seen to lose
-//! ground, and after [`MAX_RECOVERY`] in any case. Only a handover waits longer, within its own limit, while the backlog is shrinking.
+//! ground, and after [`MAX_RECOVERY`] in any case.
 //!
 //! Views are as stale as their stalest table. A producer that just missed a busy cluster's first data epoch would keep them so until
 //! the second had ended. So the first waits, briefly, for as many producers as the last one had.
@@ -44,9 +44,6 @@ pub(crate) struct Recovery {
     peak_lag: Duration,
     setbacks: u32,
     has_lost_ground: bool,
-    /// The age of the oldest rows that the last data epoch has left waiting, and whether the one before had left older ones.
-    backlog: Duration,
-    is_gaining: bool,
     /// What each member has last reported.
     rates: BTreeMap<WorkerIndex, ProducerRates>,
     /// What the generation began with.
@@ -75,9 +72,7 @@ impl Recovery {
     /// Takes all `reports` of a data epoch that `took` so long, and began a `period` after the last.
     pub(crate) fn observe(&mut self, took: Duration, period: Duration, reports: &[EpochReport]) {
         self.producer_count = reports.iter().map(|report| report.producer_count).sum();
-        let backlog = reports.iter().map(|report| report.backlog).max().unwrap_or_default();
-        (self.is_gaining, self.backlog) = (!backlog.is_zero() && backlog < self.backlog, backlog);
-        let lag = took + backlog;
+        let lag = took + reports.iter().map(|report| report.backlog).max().unwrap_or_default();
         if self.has_taken_data {
             self.setbacks = if lag > self.peak_lag && took > self.first_took { self.setbacks + 1 } else { 0 };
             self.has_lost_ground |= self.setbacks >= SETBACKS;
@@ -130,11 +125,6 @@ impl Recovery {
     /// Whether the cluster is still recovering from a failover.
     pub(crate) fn is_of_a_failover(&self, now: Duration) -> bool {
         self.follows_failover && now < self.until
-    }
-
-    /// Whether nothing is gained by putting the next generation off.
-    pub(crate) fn allows_a_handover(&self, now: Duration) -> bool {
-        self.is_over(now) && !self.is_gaining
     }
 
     pub(crate) fn is_over(&self, now: Duration) -> bool {

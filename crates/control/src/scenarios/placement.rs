@@ -28,14 +28,6 @@ fn a_cluster_that_never_catches_up_is_joined_all_the_same() {
 }
 
 #[test]
-fn a_join_lets_a_backlog_that_is_shrinking_go_first() {
-    let mut story = recovering();
-    story.symptoms(|barrier, report| report.backlog = Duration::from_secs(1_000 - barrier.epoch.0));
-    assert_eq!(starts(story.live(20, true, |_| 800).connect("c").live(10, true, |_| 800)), "");
-    assert_eq!(starts(story.symptoms(|_, _| {}).live(4, true, |_| 800)), "aaccbb");
-}
-
-#[test]
 fn a_first_data_epoch_that_resent_batches_have_called_for_is_committed_at_once() {
     let mut story = Story::running(true);
     story.lose("b").connect("b").skip().report("a", Progress::Needs(Need::DataEpoch, Epoch(3)));
