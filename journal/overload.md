@@ -36,6 +36,7 @@ Deleting shedding alone left long epochs, and those made every view overrun its 
   They now stay while half of the inbox is free. We first blamed the estimate of the fixed cost, and guarded that against a change of speed. It changed nothing in these runs.
 - **Budgets allow for the machine.** The limits grow with the slowdown that the least affected tenth of the other views show, up to five times. A view that takes its usual time for each change isn't stopped for the epoch's total either.
   A fixed loop as a witness was not built: it would miss a machine whose memory is slow. The price is that rows which are costly for every view at once hold one epoch for up to 9 s, where it was 3.
+  A slowdown that begins within an epoch, after a cheap view has finished, still looks like costly rows. At four times, seven of ten views have then trailed.
 - **What is usual outlasts a small epoch.** One of 14 rows had left views no time for the next, of 261.
 
 ## Load is processor time

@@ -186,6 +186,14 @@ impl Loaded {
         assert!(self.peaks.values().take(count).all(|&peak| peak <= PROMISE), "{:.1?}", self.peaks);
     }
 
+    /// Waits for the end of a data epoch.
+    async fn await_data_epoch(&self) {
+        let last = *self.acknowledged[&TABLE].lock();
+        while *self.acknowledged[&TABLE].lock() == last {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     /// The seconds until all views have been whole and fresh for the promised time, and 600 at most.
     async fn seconds_until_fresh(&mut self) -> u64 {
         let (began, mut late_at) = (Instant::now(), Instant::now());
@@ -284,6 +292,7 @@ async fn a_minute_at_half_speed_holds_back_the_stream_and_all_are_fresh_within_t
 #[tokio::test(start_paused = true)]
 async fn machines_at_a_fifth_of_their_speed_make_no_view_overrun_its_budget() {
     let mut cluster = Loaded::start(&[5; 10]).await;
+    cluster.await_data_epoch().await;
     STRETCH.set(5);
     cluster.assert_overload_passes(60, 180).await;
 }
@@ -313,6 +322,7 @@ async fn a_stream_that_outgrows_the_cluster_makes_no_view_of_another_table_late(
 async fn a_steady_stream_that_no_longer_fits_makes_another_tables_view_late_only_for_its_first_epochs() {
     for stretch in [2, 4] {
         let (mut cluster, bystander) = beside_a_bystander(7).await;
+        cluster.await_data_epoch().await;
         STRETCH.set(stretch);
         cluster.watch(u64::from(4 * stretch), |_| false).await;
         println!("at first {:.1?}", cluster.peaks[&bystander]);
@@ -321,6 +331,24 @@ async fn a_steady_stream_that_no_longer_fits_makes_another_tables_view_late_only
         println!("then {:.1?}", cluster.peaks[&bystander]);
         assert!(cluster.peaks[&bystander] <= PROMISE && cluster.trailed.is_empty(), "{:.1?}", cluster.peaks);
         STRETCH.set(1);
+    }
+}
+
+/// The bystander has then finished at the usual speed, so the other views seem to have turned costly, and some may trail.
+#[tokio::test(start_paused = true)]
+async fn a_slowdown_that_begins_within_an_epoch_spares_another_tables_view_and_all_are_whole_after_it() {
+    for milliseconds in [700, 1100, 1500] {
+        let (mut cluster, bystander) = beside_a_bystander(7).await;
+        cluster.await_data_epoch().await;
+        sleep(Duration::from_millis(milliseconds)).await;
+        STRETCH.set(4);
+        cluster.watch(16, |_| false).await;
+        cluster.peaks.clear();
+        cluster.watch(14, |_| false).await;
+        assert!(cluster.peaks[&bystander] <= PROMISE && !cluster.trailed.contains(&bystander), "{:.1?}", cluster.peaks);
+        STRETCH.set(1);
+        println!("{} views trailed; fresh after {} s", cluster.trailed.len(), cluster.seconds_until_fresh().await);
+        assert!(cluster.watch(0, is_whole).await.iter().all(is_whole));
     }
 }
 
