@@ -70,7 +70,8 @@ impl Shape {
             batch_bytes,
             sort_rows,
             search_rows,
-            timeout: Duration::ZERO,
+            // Where work is free, any time at all is an overrun.
+            timeout: Duration::from_secs(LIMITS_CPU.load(Ordering::Relaxed).into()),
             // With so few pairs for a step, the changes to joins are caught up in chunks.
             max_pairs: dice::pick(&[16, 1 << 30, 1 << 30]),
             // With so little time for a rescan, broadcast joins over ten rows or so are outgrown.

@@ -137,11 +137,11 @@ fn an_owners_costliest_views_trail_until_the_rest_fit_and_catch_up_only_with_wha
     let mut story = ten();
     limit_all(story.symptoms(two_costly), Some("1.2"));
     assert_eq!(story.live(60, false, |_| 1400).trailing, [].into(), "they take 1.09 cores");
-    limit_all(&mut story, Some("0.3"));
+    limit_all(&mut story, Some("0.4"));
     story.live(30, false, |_| 1400);
     SPENT.take();
     assert_eq!(story.live(1000, false, |_| 1400).trailing, [3, 4].map(RelationId).into());
-    assert!((290..310).contains(&SPENT.get().as_secs()), "{:?}", SPENT.get());
+    assert!((390..410).contains(&SPENT.get().as_secs()), "{:?}", SPENT.get());
     assert!(story.catalog.iter().all(|(_, view)| view.failure().is_none()));
     limit_all(&mut story, None);
     story.has_caught_up = true;
