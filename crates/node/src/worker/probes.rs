@@ -36,6 +36,13 @@ impl Shared {
         if self.is_second_home_cold.load(Ordering::Relaxed) {
             leader.post(&ToLeader::SecondHomeIsCold);
         }
+        if let Some((age, bytes)) = store.bucket().overdue_upload() {
+            leader.post(&ToLeader::OverdueUpload(age, bytes));
+        }
+        let received = self.environment.transfers.take();
+        if !received.is_empty() {
+            leader.post(&ToLeader::Received(received));
+        }
         self.environment.silences.take().into_iter().for_each(|peer| leader.post(&ToLeader::Silence(peer)));
     }
 

@@ -209,8 +209,9 @@ impl Bucket {
             }
         };
         let signs = [&first.progress, &hedge.progress];
-        let is_urgent = direction == Direction::Upload && matches!(self.priority, Priority::Foreground);
-        let _watched = (self.watch.begin(()), self.timing.begin(), is_urgent.then(|| self.urgent_uploads.begin(())));
+        let is_awaited = matches!(self.priority, Priority::Foreground);
+        let urgent = (is_awaited && direction == Direction::Upload).then(|| self.urgent_uploads.begin(()));
+        let _watched = (self.watch.begin(()), is_awaited.then(|| self.timing.begin()), urgent);
         let answer = tokio::select! {
             biased;
             answer = make(&first) => answer,
@@ -222,7 +223,7 @@ impl Bucket {
         answer
     }
 
-    /// The times of its real requests.
+    /// The times of its real requests, but for those of background work.
     pub fn request_times(&self) -> RequestTimes {
         self.timing.read()
     }
