@@ -193,8 +193,8 @@ pub enum Progress {
     Rates(ProducerRates),
     /// It has admitted a producer's first batch of the generation.
     ProducerResumed,
-    /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
-    Uploaded(Upload, StoreWait),
+    /// It has made this epoch durable, which is to be committed. This follows that epoch's `Ran`.
+    Uploaded(Epoch, Upload, StoreWait),
     /// It needs this of the given epoch or a later one, and would rather not wait for the timer.
     Needs(Need, Epoch),
     /// Why it can't reach this table's source, or that it can again.

@@ -102,6 +102,9 @@ impl Default for Allowance {
     }
 }
 
+/// The most commits whose barriers have been sent, and that are not published yet. They are published in order.
+pub const MAX_COMMITS_IN_FLIGHT: usize = 2;
+
 /// What a worker has to say once it has run an epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EpochReport {

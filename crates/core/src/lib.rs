@@ -50,8 +50,8 @@ mod identity;
 mod partition;
 
 pub use barrier::{
-    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, Outgrown, Overrun, Pace, ProducerRates, Scanner,
-    Trial,
+    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, MAX_COMMITS_IN_FLIGHT, Outgrown, Overrun, Pace,
+    ProducerRates, Scanner, Trial,
 };
 pub use catalog::Catalog;
 pub use changes::Changes;

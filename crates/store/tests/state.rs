@@ -8,6 +8,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
 use seamline_core::clock::Uptime;
 use seamline_core::subscription::Retention;
@@ -446,7 +447,8 @@ async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
     let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());
     let rows: Vec<_> = (0..20_000).map(|key| ((key, key), 1)).collect();
     state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
-    let (first, second) = (checkpoint(&mut state).await, checkpoint(&mut state).await);
+    let first = checkpoint(&mut state).await;
+    let second = state.checkpoint("other positions".into(), Vec::new()).await.unwrap();
     // The names of its fields take 230 bytes, however large it is.
     assert!(first.manifest.len < 230 + 150, "{} bytes", first.manifest.len);
     assert_eq!(second.next_sequence, first.next_sequence + 1);
@@ -501,6 +503,77 @@ async fn an_ingested_run_is_read_at_once_is_not_written_again_and_is_in_no_earli
     let later = checkpoint(&mut state).await;
     assert_eq!(committed(&store, &later).await.unwrap(), Model::from(rows));
     assert_eq!(later.next_sequence, earlier.next_sequence + 1, "only the manifest is new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_several_checkpoints_under_way_has_just_the_runs_that_were_ingested_before_it() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut layers) = (state_in(&store), Vec::new());
+    for n in 0..4 {
+        layers.push(shipped(&state, (n, n)).await);
+    }
+    let uploads = Vec::from_iter(layers.into_iter().zip(1..).map(|(layer, epoch)| {
+        state.ingest(ID, Epoch(epoch), layer);
+        state.checkpoint(Default::default(), Vec::new())
+    }));
+    for (upload, rows) in uploads.into_iter().zip(1..) {
+        let expected = Model::from_iter((0..rows).map(|n| ((n, n), 1)));
+        assert_eq!(committed(&store, &upload.await.unwrap()).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_go_on_while_checkpoints_overlap_without_a_gap() {
+    let slow = ThrottleConfig { wait_put_per_call: Duration::from_millis(100), ..ThrottleConfig::default() };
+    let store = Store::new(Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), slow))), None).unwrap();
+    let mut state = state_in(&store);
+    let mut earlier = state.checkpoint(Default::default(), Vec::new());
+    for n in 0..100 {
+        state.append(ID, Epoch::default(), Block::pack(&sorted(&[((n, n), 1)])));
+        std::mem::replace(&mut earlier, state.checkpoint(Default::default(), Vec::new())).await.unwrap();
+    }
+    assert!(state.most_runs() < 20, "{} runs", state.most_runs());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_changelog_segment_has_the_changes_of_a_checkpoint_that_is_still_under_way() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut uploads) = (state_in(&store), Vec::new());
+    let retention = Retention {
+        span: Duration::from_secs(60),
+        until: Uptime(Duration::MAX),
+        renewed_at: Uptime::default(),
+        outdated_through: Default::default(),
+    };
+    let kept = [(ID, (Milestone { at: Uptime::default(), is_doubtful: false }, retention))].into();
+    for n in 1..10 {
+        state.append(ID, Epoch(n), Block::pack(&sorted(&[((n as i64, 0), 1)])));
+        state.keep_histories(Epoch(n), &kept);
+        state.keep_backlogs(&BTreeMap::new());
+        uploads.push(state.checkpoint(Default::default(), Vec::new()));
+        if uploads.len() == 2 {
+            uploads.remove(0).await.unwrap();
+        }
+    }
+    let last = uploads.remove(0).await.unwrap();
+    assert!(!last.changelog_segments.is_empty());
+    let changes = store.changes(last.manifest, ID, (Epoch(1), Epoch(9))).await.unwrap().unwrap();
+    assert_eq!(scan(&store, &changes, 10).await.unwrap(), Model::from_iter((2..10).map(|n| ((n, 0), 1))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unchanged_manifest_is_reported_again_unless_an_object_has_been_named_since() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let mut state = state_in(&store);
+    state.append(ID, Epoch(1), Block::pack(&sorted(&[((1, 2), 1)])));
+    let (first, again) = (checkpoint(&mut state).await, checkpoint(&mut state).await);
+    assert_eq!((again.manifest, again.next_sequence, &again.held), (first.manifest, first.next_sequence, &first.held));
+
+    // A pinned commit keeps a worker's objects only up to its manifest's, though another worker may list them.
+    let object = shipped(&state, (3, 4)).await.objects().next().unwrap();
+    let later = checkpoint(&mut state).await;
+    assert!(later.manifest.object.sequence > object.sequence);
+    assert_ne!(state.checkpoint("positions".into(), Vec::new()).await.unwrap().manifest, later.manifest);
 }
 
 /// A layer of one row, that `sender` has stored for another worker.

@@ -21,6 +21,7 @@ marks! {
     FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged LiveCacheDamaged
 
     LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored NotAdmitted WorkerStranded
+    CommitsOverlapped
     LinkResumed GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver
 
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused

@@ -1,9 +1,14 @@
 //! When to send a barrier, whether it commits, and whether it is a *data epoch*: one that takes in what streams have sent.
 //!
-//! Commits clock themselves. The next is due an [interval](Cadence::interval) after the last data epoch that was committed,
-//! and goes as soon as the one before it is durable. Only commits can be read, and a data epoch costs something for every
+//! Commits clock themselves. The next is due an [interval](Cadence::interval) after the last data epoch that was committed.
+//! Only commits can be read, and a data epoch costs something for every
 //! view, so there is one data epoch for each commit unless an inbox fills. The barriers between are next to free. They pace
 //! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
+//!
+//! > Only processor time keeps commits further apart than the freshness that is asked for. Waiting does so only where it must.
+//!
+//! So a commit [needn't wait](Cadence::may_commit_at) until the one before is published, and the [spacing](Cadence::spacing) of
+//! data epochs beyond the freshness goes by their processor time.
 //!
 //! A [trial](crate::load::admission) takes the place of a regular data epoch, and leaves the commit to the barrier after it.
 //!
@@ -11,15 +16,20 @@
 //!
 //! Without early commits, every timed barrier is a data epoch and every Nth commits, whatever anyone asks.
 
+use std::collections::VecDeque;
+use std::mem::replace;
 use std::time::Duration;
 
-use seamline_core::{EPOCH_DEADLINE, Epoch};
+use seamline_core::{EPOCH_DEADLINE, Epoch, MAX_COMMITS_IN_FLIGHT};
 
 use crate::Settings;
 use crate::load::admission::Entrant;
 use crate::load::{DataEpoch, MAX_PERIOD};
 use crate::message::Need;
 
+/// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
+/// one before.
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(4);
 /// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
 const DATA_EPOCH_SPACING: u32 = 4;
 /// An epoch without a data epoch is owed a rest of this many times its length, before a barrier that is merely asked for.
@@ -46,8 +56,31 @@ struct Sent {
     data_epoch_at: Duration,
 }
 
+/// A stage that commits pass one at a time: the workers' uploads, or the leader's publication.
+#[derive(Default)]
+struct Stage {
+    /// When the last commit left it.
+    free_since: Duration,
+    /// How long that commit took there, less its wait for the one before.
+    took: Duration,
+}
+
+impl Stage {
+    /// Notes that a commit which was ready for it `since` then has passed it `now`.
+    fn pass(&mut self, since: Duration, now: Duration) {
+        self.took = now - since.max(replace(&mut self.free_since, now));
+    }
+
+    /// When the next commit will have passed it, if that is ready `since` then and takes as long as the last.
+    fn expected_end(&self, since: Duration) -> Duration {
+        since.max(self.free_since) + self.took
+    }
+}
+
 pub(crate) struct Cadence {
     settings: Settings,
+    /// The epoch of the generation's first barrier.
+    first: Epoch,
     /// The last barrier, the last that is a data epoch, and the last that commits.
     last: Sent,
     last_data_epoch: Epoch,
@@ -56,13 +89,17 @@ pub(crate) struct Cadence {
     awaits_resends: bool,
     /// When the last barrier's epoch ended on all workers, unless it is still running.
     finished_at: Option<Duration>,
-    /// When the last commit's epoch ended, or its barrier was sent; unless it has been published.
-    committing_since: Option<Duration>,
+    /// For each commit in flight that lacks uploads, when its epoch ended, or else its barrier was sent. Oldest first.
+    uploading_since: VecDeque<Duration>,
+    /// For each of the others, when its last upload came.
+    uploaded_at: VecDeque<Duration>,
+    uploads: Stage,
+    publication: Stage,
     /// When all rest that is owed would be over.
     rested_at: Duration,
-    /// How long the last data epoch took, and the last commit after its epoch.
+    /// How long the last data epoch took, and for how long it held each core of the busiest worker.
     pub(crate) data_epoch_took: Duration,
-    upload_took: Duration,
+    processor_time: Duration,
     /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
     data_epoch_period: Duration,
     was_called_for: bool,
@@ -86,6 +123,8 @@ pub(crate) struct Cadence {
     is_expedited: bool,
     /// Whether barriers go at once, until one has begun a [reserved](Self::reserve_epoch) epoch.
     wants_reserved: bool,
+    /// Whether the catalog has changed since the last barrier that commits.
+    pub(crate) has_definitions: bool,
     pub(crate) held: bool,
 }
 
@@ -97,15 +136,19 @@ impl Cadence {
     pub(crate) fn new(settings: Settings, start: Epoch, now: Duration) -> Self {
         let last = Sent { epoch: start, at: now, data_epoch_at: now };
         Self {
+            first: start.next(),
             last,
             last_data_epoch: start,
             last_commit: last,
             awaits_resends: start > Epoch(0) && settings.early_commit,
             finished_at: Some(now),
-            committing_since: None,
+            uploading_since: VecDeque::new(),
+            uploaded_at: VecDeque::new(),
+            uploads: Stage::default(),
+            publication: Stage::default(),
             data_epoch_took: Duration::ZERO,
             rested_at: now,
-            upload_took: Duration::ZERO,
+            processor_time: Duration::ZERO,
             data_epoch_period: Duration::ZERO,
             was_called_for: false,
             was_trial: false,
@@ -119,6 +162,7 @@ impl Cadence {
             must_commit: true,
             is_expedited: false,
             wants_reserved: false,
+            has_definitions: false,
             held: false,
             settings,
         }
@@ -161,7 +205,7 @@ impl Cadence {
         let soon = (self.data_epoch_took + rest).max(self.settings.barrier_interval / 2).min(self.interval());
         let planned = self.planned_trial.filter(|&(_, was_whole)| was_whole || !is_whole);
         let plan = planned.unwrap_or((self.last.data_epoch_at + if is_whole { MAX_PERIOD } else { soon }, is_whole));
-        self.is_trial_next = !entrants.is_empty() && now >= plan.0 && !self.is_commit_urgent();
+        self.is_trial_next = !entrants.is_empty() && now >= plan.0 && !self.is_commit_urgent(now);
         self.planned_trial = (!entrants.is_empty() && !self.is_trial_next).then_some(plan);
         self.is_trial_next
     }
@@ -192,39 +236,47 @@ impl Cadence {
         if self.is_expedited { until } else { Duration::ZERO }
     }
 
-    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
-    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
+    /// Notes that all workers have run the last barrier's epoch, the busiest in this `processor_time` for each core. Returns how
+    /// long that took, and the data epoch if it was one.
+    pub(crate) fn finished(&mut self, now: Duration, processor_time: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
         match was_data_epoch {
-            true => self.data_epoch_took = took,
+            true => (self.data_epoch_took, self.processor_time) = (took, processor_time.min(took)),
             false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
         }
         self.finished_at = Some(now);
-        if self.last_commit.epoch == self.last.epoch {
-            self.committing_since = Some(now);
+        if let Some(since) = self.uploading_since.back_mut().filter(|_| self.last_commit.epoch == self.last.epoch) {
+            *since = now;
         }
         let period = self.data_epoch_period;
         if was_data_epoch {
-            let own = if self.was_called_for { period } else { period.max(self.spacing()) };
+            let own = if self.was_called_for { period } else { period.max(self.max_spacing()) };
             self.slot = if self.was_trial { own.max(self.slot) } else { own };
         }
         (took, was_data_epoch.then_some(DataEpoch { took, period, slot: self.slot }))
     }
 
-    /// Notes that the commit in flight is durable.
+    /// Notes that one more commit in flight has all its uploads.
+    pub(crate) fn uploaded(&mut self, now: Duration) {
+        self.uploads.pass(self.uploading_since.pop_front().expect("a commit in flight"), now);
+        self.uploaded_at.push_back(now);
+    }
+
+    /// Notes that the oldest commit in flight is in the log.
     pub(crate) fn published(&mut self, now: Duration) {
-        self.upload_took = now - self.committing_since.take().expect("a commit in flight");
+        self.publication.pass(self.uploaded_at.pop_front().expect("a commit with its uploads"), now);
     }
 
     /// When the next barrier is due, unless that has to wait for the workers.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
-        let at_once = (self.is_trial_next || self.wants_reserved || self.is_commit_urgent()).then_some(finished_at);
+        let at_once = (self.is_trial_next || self.wants_reserved).then_some(finished_at);
+        let urgent = self.urgent_commit_at().map(|at| at.max(finished_at));
         let called = self.is_asked(Need::DataEpoch).then(|| finished_at.max(self.data_waits_until()));
         let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
-        let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
+        let regular = self.regular_commit_at().filter(|_| self.settings.early_commit);
         let regular = self.planned_trial.map(|(at, _)| at).or(regular);
-        [at_once, called, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
+        [at_once, urgent, called, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
     }
 
     /// The barrier to send now, if any.
@@ -241,8 +293,8 @@ impl Cadence {
         let is_trial = std::mem::take(&mut self.is_trial_next);
         let awaits_trial = early_commit && self.planned_trial.is_some() && !self.is_asked(Need::DataEpoch);
         let is_regular =
-            self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at() && !awaits_trial;
-        let commit = !is_trial && (is_regular || self.is_commit_urgent());
+            self.regular_commit_at().is_some_and(|at| now >= at) && (early_commit || is_timed) && !awaits_trial;
+        let commit = !is_trial && (is_regular || self.is_commit_urgent(now));
         let is_reserved = !commit && !is_trial && std::mem::take(&mut self.wants_reserved);
         let is_wanted = if !commit {
             self.is_asked(Need::DataEpoch) || is_timed && (!early_commit || self.held)
@@ -270,8 +322,9 @@ impl Cadence {
             self.was_trial = is_trial;
         }
         if commit {
-            (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
-            self.is_expedited = false;
+            (self.last_commit, self.must_commit, self.is_expedited) = (self.last, false, false);
+            self.uploading_since.push_back(now);
+            self.has_definitions = false;
         }
         Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch, takes_all })
     }
@@ -281,17 +334,35 @@ impl Cadence {
     /// So it is what the latency leaves of the freshness that is asked for, or longer if data epochs are costly. One that has
     /// run already, as a full inbox called for it, costs nothing more.
     fn interval(&self) -> Duration {
-        let left = self.settings.freshness.saturating_sub(self.data_epoch_took + self.upload_took);
+        let left =
+            self.settings.freshness.saturating_sub(self.data_epoch_took + self.uploads.took + self.publication.took);
         let has_run = self.last_data_epoch > self.last_commit.epoch;
         if has_run { left } else { left.max(self.spacing()) }.min(self.settings.fixed_interval())
     }
 
     /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so it is paid seldom.
-    /// But a cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
+    /// An epoch of many workers mostly waits, which takes nothing from backfills. So beyond the freshness, only processor time counts.
     fn spacing(&self) -> Duration {
+        if std::env::var("X_WALL").is_ok() {
+            return self.max_spacing();
+        }
+        self.spacing_up_to((self.processor_time * DATA_EPOCH_SPACING).max(self.settings.freshness))
+    }
+
+    /// What the spacing would be if data epochs used all their time, as they would with more to do.
+    fn max_spacing(&self) -> Duration {
+        self.spacing_up_to(Duration::MAX)
+    }
+
+    /// A cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
+    /// Whatever the `limit`, two sevenths of the time are left for the barriers of statements and of backfills.
+    fn spacing_up_to(&self, limit: Duration) -> Duration {
         let took = self.data_epoch_took;
-        let with_reserve = EPOCH_DEADLINE.saturating_sub(took).max(took * 7 / 5);
-        (took * DATA_EPOCH_SPACING).min(with_reserve).min(MAX_PERIOD)
+        (took * DATA_EPOCH_SPACING)
+            .min(EPOCH_DEADLINE.saturating_sub(took))
+            .min(limit)
+            .max(took * 7 / 5)
+            .min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {
@@ -303,12 +374,44 @@ impl Cadence {
         }
     }
 
-    fn may_commit(&self) -> bool {
-        self.committing_since.is_none() && (self.must_commit || !self.held)
+    /// The earliest that another commit may begin, unless one in flight has to be published first.
+    ///
+    /// It doesn't set out to [queue](Self::unqueued_at) behind one in flight, where it would only grow stale. It also follows that one
+    /// by the freshness, so a slow store gets no more commits than a quick one. A generation's first has no data, and doesn't count.
+    /// Nor does a commit of definitions wait, such as that of a view's readiness: it has little to store, and a client waits for it.
+    /// Commits that take [`STUCK_AFTER`] go one at a time, or backfills would always be behind one that is stuck.
+    fn may_commit_at(&self) -> Option<Duration> {
+        let took = self.uploads.took + self.publication.took;
+        let may_overlap =
+            std::env::var("X_ONE").is_err() && self.settings.early_commit && !self.wants_reserved && took < STUCK_AFTER;
+        match self.uploading_since.len() + self.uploaded_at.len() {
+            _ if self.held && !self.must_commit => None,
+            0 => Some(Duration::ZERO),
+            in_flight if in_flight >= MAX_COMMITS_IN_FLIGHT || !may_overlap => None,
+            _ if self.has_definitions && self.is_asked(Need::Commit) => Some(Duration::ZERO),
+            _ if self.last_commit.epoch == self.first => Some(self.last_commit.at + self.settings.barrier_interval),
+            _ => Some(self.unqueued_at().max(self.last_commit.at + self.settings.freshness)),
+        }
     }
 
-    fn is_commit_urgent(&self) -> bool {
-        self.may_commit() && (self.must_commit || self.settings.early_commit && self.is_asked(Need::Commit))
+    /// When a data epoch must begin at the earliest, for its commit to reach each [`Stage`] as the one in flight leaves it.
+    fn unqueued_at(&self) -> Duration {
+        let expected = self.uploading_since.front().map(|&since| self.uploads.expected_end(since));
+        let uploaded_at = expected.unwrap_or(self.uploads.free_since);
+        let published_at = self.publication.expected_end(uploaded_at);
+        uploaded_at.max(published_at.saturating_sub(self.uploads.took)).saturating_sub(self.data_epoch_took)
+    }
+
+    fn regular_commit_at(&self) -> Option<Duration> {
+        self.may_commit_at().map(|at| at.max(self.commit_due_at()))
+    }
+
+    fn urgent_commit_at(&self) -> Option<Duration> {
+        self.may_commit_at().filter(|_| self.must_commit || self.settings.early_commit && self.is_asked(Need::Commit))
+    }
+
+    fn is_commit_urgent(&self, now: Duration) -> bool {
+        self.urgent_commit_at().is_some_and(|at| now >= at)
     }
 
     fn is_asked(&self, need: Need) -> bool {
@@ -325,32 +428,54 @@ impl Cadence {
 mod tests {
     use super::*;
 
-    /// Plays a minute in which each data epoch and each upload take so many milliseconds. Returns the commits and the data epochs
-    /// of its last 30 s, and the highest age of the oldest data epoch that was not yet published, in milliseconds.
-    fn play(freshness: u64, data_epoch_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
+    /// Plays a minute in which each data epoch takes so many milliseconds, and of those on the processor; and each commit so many for
+    /// its uploads, and for its publication. Returns the commits and the data epochs of its last 30 s, and the highest age of the oldest
+    /// data epoch that was not yet published, in milliseconds.
+    fn play_with(
+        freshness: u64,
+        [took, processor_time]: [u64; 2],
+        stages: [u64; 2],
+        is_saturated: bool,
+    ) -> (u32, u32, u64) {
         let settings = Settings { freshness: Duration::from_millis(freshness), ..Settings::default() };
         let mut cadence = Cadence::new(settings, Epoch(0), Duration::ZERO);
-        let (mut finishes_at, mut published_at, mut found) = (None, None, (0, 0, 0));
-        let mut shown_at = Duration::ZERO;
+        let (mut finishes_at, mut found, mut shown_at) = (None, (0, 0, 0), Duration::ZERO);
+        // When each commit is uploaded and published, and its data epoch's time.
+        let mut commits = Vec::<(u64, u64, Duration)>::new();
         for millisecond in 0..60_000 {
             let now = Duration::from_millis(millisecond);
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
             if finishes_at == Some(millisecond) {
-                cadence.finished(now);
+                cadence.finished(now, Duration::from_millis(processor_time));
                 is_saturated.then(|| cadence.ask(Need::DataEpoch, cadence.next_epoch()));
             }
             found.2 = found.2.max((now - shown_at).as_millis() as u64);
-            if published_at == Some(millisecond) {
-                shown_at = cadence.last_commit.data_epoch_at;
-                cadence.published(now);
+            for &(uploaded_at, published_at, data_epoch_at) in &commits {
+                (uploaded_at == millisecond).then(|| cadence.uploaded(now));
+                if published_at == millisecond {
+                    shown_at = data_epoch_at;
+                    cadence.published(now);
+                }
             }
             if let Some(DueBarrier { commit, data_epoch, .. }) = cadence.next(now) {
-                let ends = millisecond + if data_epoch { data_epoch_took } else { 1 };
-                (finishes_at, published_at) = (Some(ends), commit.then_some(ends + upload_took).or(published_at));
+                let ends = millisecond + if data_epoch { took } else { 1 };
+                let (uploaded_at, published_at, _) = commits.last().copied().unwrap_or_default();
+                let uploaded_at = ends.max(uploaded_at) + stages[0];
+                commits.extend(commit.then_some((
+                    uploaded_at,
+                    uploaded_at.max(published_at) + stages[1],
+                    cadence.last.data_epoch_at,
+                )));
+                finishes_at = Some(ends);
                 found = (found.0 + u32::from(commit), found.1 + u32::from(data_epoch), found.2);
             }
         }
         found
+    }
+
+    /// The same for epochs that never wait, and a publication that takes no time.
+    fn play(freshness: u64, data_epoch_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
+        play_with(freshness, [data_epoch_took; 2], [upload_took, 0], is_saturated)
     }
 
     #[test]
@@ -364,10 +489,10 @@ mod tests {
         let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
         cadence.ask(Need::DataEpoch, cadence.next_epoch());
         cadence.next(at(1500));
-        cadence.finished(at(2000));
+        cadence.finished(at(2000), MAX_PERIOD);
         assert!(cadence.plan_trial(at(2000), &[Entrant { is_retry: false }], false));
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
-        let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
+        let DataEpoch { period, slot, .. } = cadence.finished(at(2450), MAX_PERIOD).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));
     }
 
@@ -376,14 +501,19 @@ mod tests {
         for (published_at, data_goes_first) in [(2900, false), (9000, true)] {
             let (mut cadence, at) =
                 (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
-            cadence.next(at(1500));
-            cadence.finished(at(2700));
+            for now in [1000, 1500] {
+                cadence.force_commit();
+                assert!(cadence.next(at(now)).unwrap().commit);
+                (now == 1000).then(|| cadence.finished(at(now), MAX_PERIOD));
+            }
+            cadence.finished(at(2700), MAX_PERIOD);
             [Need::DataEpoch, Need::Commit].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
+            cadence.has_definitions = true;
             cadence.expedite_commit();
             let first = (2700..=3500).find_map(|now| {
-                (now == published_at).then(|| cadence.published(at(now)));
+                (now == published_at).then(|| (cadence.uploaded(at(now)), cadence.published(at(now))));
                 let barrier = cadence.next(at(now))?;
-                cadence.finished(at(now));
+                cadence.finished(at(now), MAX_PERIOD);
                 Some((barrier.commit, barrier.data_epoch)).filter(|&it| it != (false, false))
             });
             assert_eq!(first, Some((!data_goes_first, data_goes_first)));
@@ -393,6 +523,22 @@ mod tests {
     #[test]
     fn a_slow_store_gets_each_commit_as_soon_as_the_last_is_durable() {
         assert_eq!(play(1000, 50, 950, false), (30, 30, 2000));
+    }
+
+    #[test]
+    fn commits_overlap_as_far_as_the_freshness_asks_and_none_queues_behind_another() {
+        // One at a time, staleness would peak at twice the sum of the three times.
+        assert_eq!(play_with(1000, [100, 100], [600, 600], false), (30, 30, 2300));
+        assert_eq!(play_with(1000, [1000, 300], [700, 500], false), (21, 21, 3600));
+        assert_eq!(play_with(1000, [100, 100], [1900, 100], false), (16, 16, 4000));
+        assert_eq!(play_with(1000, [100, 100], [100, 1900], false), (16, 16, 4000));
+        assert_eq!(play_with(1000, [100, 100], [2000, 2000], false).2, 8200);
+    }
+
+    #[test]
+    fn data_epochs_that_mostly_wait_are_spaced_by_their_processor_time() {
+        let peak = |processor_time| play_with(1000, [400, processor_time], [50, 50], false).2;
+        assert_eq!([400, 300, 100].map(peak), [2100, 1700, 1500]);
     }
 
     #[test]

@@ -1,12 +1,14 @@
 //! One generation, as its leader runs it: barriers out, reports and uploads in, commits proposed.
 //!
+//! > Commits are published in order. One that has all its uploads is proposed only when the one before it is in the log.
+//!
 //! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
 //! definitions that a failure could still undo, so it is kept back until they are committed.
 //!
 //! A [`Command::AfterWrite`] is first only checked. Its write then runs alone in an epoch that doesn't commit, while other commands wait.
 //! If the workers make the write, the command's definitions go into the next barrier. So no commit has one without the other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +22,7 @@ use seamline_core::{
 
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
-use crate::leader::cadence::{Cadence, DueBarrier};
+use crate::leader::cadence::{Cadence, DueBarrier, STUCK_AFTER};
 use crate::leader::clocks::Readings;
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
@@ -30,10 +32,6 @@ use crate::load::admission::Entrant;
 use crate::load::{DataEpoch, MAX_PERIOD};
 use crate::message::{FromLeader, Need, Start, StoreWait, Ticket};
 use crate::{Action, Holdings, LinkId, Now, PROMISED_STALENESS, Proposal, Settings};
-
-/// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
-/// one before.
-const STUCK_AFTER: Duration = Duration::from_secs(4);
 
 /// An epoch that has run for this long is given up for a drop, as it may be waiting for the rows of what is to be dropped.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
@@ -65,14 +63,16 @@ struct Uncommitted {
     has_commands: bool,
     /// The drops among those commands.
     drops: Vec<(Asker, Command)>,
-    /// The ready views that no commit has had whole, nor can the one in flight. Nobody has read them, so they can still be cancelled.
+    /// The ready views that no commit has had whole, nor can those in flight. Nobody has read them, so they can still be cancelled.
     newly_ready: BTreeSet<RelationId>,
 }
 
-/// The commit in flight.
+/// A commit in flight.
 struct Committing {
     epoch: Epoch,
     barrier_at: Now,
+    /// Since when it has been the oldest in flight, or else when its barrier was sent.
+    awaited_since: Duration,
     uptime: Uptime,
     /// What the steady clocks of the leader, and of those who have run the epoch, said.
     times: Vec<SystemTime>,
@@ -81,7 +81,7 @@ struct Committing {
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
     trailing: BTreeMap<RelationId, Overrun>,
-    /// When each member had run the epoch, and so began its upload.
+    /// When each member began its upload: once it had run the epoch, and had stored the commit before.
     ran_at: BTreeMap<WorkerIndex, Duration>,
     uploads: BTreeMap<WorkerIndex, Upload>,
     /// When it was handed to the log. From then on it can't be called off.
@@ -104,7 +104,7 @@ enum Course {
     Open,
     /// The next barrier that commits is the last.
     Closing,
-    /// No more barriers go out. It is over once the commit in flight, if any, is published.
+    /// No more barriers go out. It is over once the commits in flight, if any, are published.
     Closed,
 }
 
@@ -112,6 +112,8 @@ pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
     /// When the last barrier that commits was sent, or else the generation started; and the uptime then.
     last_uptime: (Duration, Uptime),
+    /// The uptime that passed before that barrier, if the commit before was still in flight. An outage may have begun by then.
+    unconfirmed_uptime: Duration,
     pub(crate) began_at: Duration,
     /// The most uptime from one commit to the next. A longer gap is an outage, in which no subscriber can renew its lease.
     pub(crate) max_uptime_step: Duration,
@@ -131,7 +133,7 @@ pub(crate) struct LiveGeneration {
     trial: Trial,
     /// The views that were in the background in that epoch, or may have had errors. Only while there are shadows is it complete.
     unsound: BTreeSet<RelationId>,
-    /// The replacements and shadows that the last commit has ready, and neither it nor the next has trailing.
+    /// The replacements and shadows that the last commit has ready, and neither it nor one in flight has trailing.
     whole_replacements: BTreeSet<RelationId>,
     /// Whether the running epoch may let views move between indexes.
     may_settle: bool,
@@ -144,7 +146,8 @@ pub(crate) struct LiveGeneration {
     /// Those of the epoch that is running.
     reports: BTreeMap<WorkerIndex, EpochReport>,
     uncommitted: Uncommitted,
-    committing: Option<Committing>,
+    /// Oldest first.
+    committing: VecDeque<Committing>,
     /// When all had run the last epoch, and whether any was congested then.
     last_ran_at: Duration,
     congested: bool,
@@ -173,6 +176,7 @@ impl LiveGeneration {
             throttled_by: None,
             last_uptime: (now, terms.commit.as_ref().map_or(Uptime::default(), |commit| commit.uptime)),
             max_uptime_step: settings.fixed_interval() + STUCK_AFTER,
+            unconfirmed_uptime: Duration::ZERO,
             began_at: now,
             last_ran_at: now,
             protection: settings.protection,
@@ -193,7 +197,7 @@ impl LiveGeneration {
             course: Course::Open,
             recovery: Recovery::default(),
             reports: BTreeMap::new(),
-            committing: None,
+            committing: VecDeque::new(),
             congested: false,
             is_full: false,
             is_overloaded: false,
@@ -225,7 +229,7 @@ impl LiveGeneration {
     }
 
     pub(crate) fn is_over(&self) -> bool {
-        !self.goes_on() && self.committing.is_none()
+        !self.goes_on() && self.committing.is_empty()
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
@@ -240,7 +244,7 @@ impl LiveGeneration {
 
     /// Since when the log has had a commit to decide.
     pub(crate) fn proposed_at(&self) -> Option<Duration> {
-        self.committing.as_ref()?.proposed_at
+        self.committing.front()?.proposed_at
     }
 
     /// What the next commit waits for, and since when, unless that is only its time.
@@ -249,10 +253,10 @@ impl LiveGeneration {
             self.links.iter().enumerate().filter(|(worker, _)| !is_done(worker)).map(|(_, link)| *link).collect()
         };
         let running = self.cadence.running();
-        match (&self.committing, running) {
+        match (self.committing.front(), running) {
             (Some(Committing { proposed_at: Some(at), .. }), _) => Some((*at, Awaited::Log)),
             (Some(it), _) if running.is_none_or(|(epoch, _)| epoch > it.epoch) => {
-                Some((it.barrier_at.elapsed, Awaited::Uploads(all_but(&|worker| it.uploads.contains_key(worker)))))
+                Some((it.awaited_since, Awaited::Uploads(all_but(&|worker| it.uploads.contains_key(worker)))))
             }
             (_, running) => {
                 running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.contains_key(worker)))))
@@ -262,7 +266,7 @@ impl LiveGeneration {
 
     /// That of the commit which has just been proposed. It must be called once for each.
     pub(crate) fn proposal_timing(&mut self, now: Duration) -> Timing {
-        let Committing { barrier_at, contents, trailing, .. } = self.committing.as_ref().expect("a proposal");
+        let Committing { barrier_at, contents, trailing, .. } = self.committing.front().expect("a proposal");
         let (last_barrier_at, last_at) = replace(&mut self.last_proposal, (barrier_at.elapsed, now));
         Timing {
             is_late: now - last_barrier_at + contents.backlog > PROMISED_STALENESS
@@ -278,9 +282,9 @@ impl LiveGeneration {
         self.course == Course::Open && !is_loading && !self.holds_commits()
     }
 
-    /// Whether a `FLUSH` waits for the commit in flight.
+    /// Whether a `FLUSH` waits for the oldest commit in flight.
     pub(crate) fn is_flushing(&self) -> bool {
-        self.committing.as_ref().is_some_and(|committing| !committing.contents.flushers.is_empty())
+        self.committing.front().is_some_and(|committing| !committing.contents.flushers.is_empty())
     }
 
     /// A pause begins with a commit, whose runs the new owners can then fetch.
@@ -314,15 +318,15 @@ impl LiveGeneration {
     /// Ends the generation without another commit, but for one that the log already has.
     pub(crate) fn abandon(&mut self) {
         self.course = Course::Closed;
-        if let Some(called_off) = self.committing.take_if(|committing| committing.proposed_at.is_none()) {
+        while let Some(called_off) = self.committing.pop_back_if(|committing| committing.proposed_at.is_none()) {
             self.uncommitted.answers.extend(called_off.contents.answers);
             self.uncommitted.drops.splice(..0, called_off.contents.drops);
         }
     }
 
-    /// Whether the commit in flight has taken so long that work in the background is held back.
+    /// Whether a commit in flight has taken so long that work in the background is held back.
     fn is_stuck(&self, now: Duration) -> bool {
-        self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
+        self.committing.front().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
     }
 
     /// Whether workers have kept the next commit waiting for so long that views will be late.
@@ -330,23 +334,27 @@ impl LiveGeneration {
         matches!(self.awaited(), Some((since, Awaited::Epoch(_) | Awaited::Uploads(_))) if now >= since + STUCK_AFTER)
     }
 
-    /// Whether the commit in flight has taken so long that the next is due.
+    /// Whether a commit has been awaited for so long that the next is due.
     fn is_late(&self, now: Duration) -> bool {
-        self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + MAX_PERIOD)
+        self.committing.front().is_some_and(|it| now >= it.awaited_since + MAX_PERIOD)
     }
 
     /// Whether a drop waits for a commit that is stuck.
     pub(crate) fn holds_up_a_drop(&self, now: Duration) -> bool {
-        let stuck = self.committing.as_ref().filter(|it| now >= it.barrier_at.elapsed + STUCK_AFTER);
-        stuck.is_some_and(|it| !it.contents.drops.is_empty() || !self.uncommitted.drops.is_empty())
+        self.is_stuck(now) && self.has_drops_after(Epoch(0))
+    }
+
+    /// Whether any drop is yet to be published with a commit later than `epoch`.
+    fn has_drops_after(&self, epoch: Epoch) -> bool {
+        let later = self.committing.iter().filter(|it| it.epoch > epoch).map(|it| &it.contents);
+        later.chain([&self.uncommitted]).any(|contents| !contents.drops.is_empty())
     }
 
     /// Whether a drop waits for an epoch that hangs, although the store has answered since `store_down_at`. A drop that is in the
     /// generation's first barrier can get no further ahead.
     pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration, store_down_at: Duration) -> bool {
-        let later = self.committing.as_ref().filter(|it| it.epoch > self.terms.epoch().next());
         self.cadence.running().is_some_and(|(_, since)| now >= since.max(store_down_at) + HUNG_AFTER)
-            && (!self.uncommitted.drops.is_empty() || later.is_some_and(|it| !it.contents.drops.is_empty()))
+            && self.has_drops_after(self.terms.epoch().next())
     }
 
     /// Abandons the generation, and returns the drops that this undoes, which it will not answer.
@@ -394,7 +402,7 @@ impl LiveGeneration {
                 return out.push(answer(asker, Err(error)));
             }
             self.cadence.held = held;
-            return match &mut self.committing {
+            return match self.committing.back_mut() {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
@@ -488,7 +496,7 @@ impl LiveGeneration {
                 }
             }
             self.definitions.append(&mut definitions);
-            self.uncommitted.catalog_changed = true;
+            (self.uncommitted.catalog_changed, self.cadence.has_definitions) = (true, true);
             self.ask(Need::Barrier, self.cadence.next_epoch());
             definitions = shadows::sweep(&self.catalog);
             if definitions.is_empty() {
@@ -504,7 +512,8 @@ impl LiveGeneration {
     pub(crate) fn note_whole_replacements(&mut self, catalog: &Catalog, trailing: &Trailing) {
         let whole = catalog.with_shadows().filter(|(_, it)| it.is_replacement() || it.shadow().is_some());
         let whole = whole.filter(|(id, it)| it.is_ready() && trailing.cause(*id).is_none());
-        self.whole_replacements = whole.map(|(id, _)| id).collect();
+        let trails_later = |id: &RelationId| self.committing.iter().any(|it| it.trailing.contains_key(id));
+        self.whole_replacements = whole.map(|(id, _)| id).filter(|id| !trails_later(id)).collect();
         if !self.cadence.is_epoch_running() {
             self.swap_in();
         }
@@ -543,7 +552,7 @@ impl LiveGeneration {
         report: EpochReport,
         builds: &mut Builds,
     ) {
-        if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
+        if let Some(committing) = self.committing.back_mut().filter(|committing| epoch == committing.epoch) {
             committing.ran_at.insert(worker, now);
             committing.times.extend(report.time);
             committing.trailing.extend(report.builds.iter().filter_map(|part| Some((part.view, part.overrun?))));
@@ -562,7 +571,8 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let (took, data_epoch) = self.cadence.finished(now);
+        let processor_time = reports.iter().map(|report| report.processor_time).max().unwrap_or_default();
+        let (took, data_epoch) = self.cadence.finished(now, processor_time);
         if let Some(data_epoch) = &data_epoch {
             // Resent batches may have called for it before a commit was due, but their changes are the stalest.
             if !self.recovery.has_taken_data() {
@@ -570,7 +580,7 @@ impl LiveGeneration {
             }
             self.recovery.observe(took, data_epoch.period, &reports);
         }
-        let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
+        let covering = self.committing.back_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
@@ -601,7 +611,7 @@ impl LiveGeneration {
         let is_outage = self.is_stuck(now)
             && self
                 .committing
-                .as_ref()
+                .front()
                 .is_some_and(|it| it.epoch.next() < self.next_epoch() && now > it.barrier_at.elapsed + usual_gap);
         let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !is_outage);
         self.unsound = in_background().map(|part| part.view).collect();
@@ -651,22 +661,35 @@ impl LiveGeneration {
         self.swap_in();
     }
 
-    /// Takes one upload for the commit in flight, which is to follow the `last`. Proposes it if that was the final one.
+    /// Takes one upload for the commit of `epoch`, unless that has been called off.
     pub(crate) fn uploaded(
         &mut self,
         now: Duration,
         worker: WorkerIndex,
+        epoch: Epoch,
         (upload, store_wait): (Upload, StoreWait),
-        (last, its_catalog): (Option<&Commit>, &Catalog),
-    ) -> Option<Action> {
-        let committing = self.committing.as_mut()?;
+    ) {
+        // A member stores one commit after the other, so no time counts for both.
+        let later = self.committing.iter_mut().filter(|it| it.epoch > epoch);
+        later.filter_map(|it| it.ran_at.get_mut(&worker)).for_each(|began_at| *began_at = now);
+        let Some(committing) = self.committing.iter_mut().find(|it| it.epoch == epoch) else { return };
         let upload_time = committing.ran_at.get(&worker).map_or(Duration::ZERO, |&ran_at| now - ran_at);
         let part = committing.contents.parts.entry(worker).or_default();
         (part.time, part.store_wait) = (part.time + upload_time, store_wait);
         committing.uploads.insert(worker, upload);
-        if committing.uploads.len() < self.links.len() {
-            return None;
+        if committing.uploads.len() == self.links.len() {
+            self.cadence.uploaded(now);
         }
+    }
+
+    /// Proposes the oldest commit in flight, which is to follow the `last`, if its uploads have all come and are still here.
+    pub(crate) fn propose(
+        &mut self,
+        now: Duration,
+        (last, its_catalog): (Option<&Commit>, &Catalog),
+    ) -> Option<Action> {
+        let is_newest = self.committing.len() == 1;
+        let committing = self.committing.front_mut().filter(|it| it.uploads.len() == self.links.len())?;
         committing.proposed_at = Some(now);
         let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
         let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
@@ -679,7 +702,9 @@ impl LiveGeneration {
             failing: upload.failing.clone(),
         };
         let trailing = Trailing::after(last, its_catalog, committing.trailing.clone());
-        self.uncommitted.newly_ready.extend(trailing.views().filter(|&view| trailing.was_never_whole(view)));
+        self.uncommitted
+            .newly_ready
+            .extend(trailing.views().filter(|&view| is_newest && trailing.was_never_whole(view)));
         let views = committing.catalog.views().map(|(view, _)| view);
         let once_readable = views
             .filter(|&view| !trailing.leaves_readable(&committing.catalog, view))
@@ -710,21 +735,23 @@ impl LiveGeneration {
         }))
     }
 
-    /// Answers those who waited for the commit in flight, and returns its catalog.
+    /// Answers those who waited for the oldest commit in flight, and returns its catalog.
     ///
     /// A command that a member sent before a flush began may have arrived after it, but not after that member's upload.
-    /// So if any command is uncommitted now, or `are_commands_waiting` for a generation, flushes wait for one more commit.
+    /// So if any command is uncommitted now, or `are_commands_waiting` for a generation, flushes wait for the commit that has it.
     pub(crate) fn published(
         &mut self,
         now: Now,
         are_commands_waiting: bool,
         out: &mut Vec<Action>,
     ) -> (Catalog, CommitStatus) {
-        let Committing { epoch, barrier_at, catalog, mut contents, .. } = self.committing.take().expect("a proposal");
+        let Committing { epoch, barrier_at, catalog, mut contents, .. } =
+            self.committing.pop_front().expect("a proposal");
         let has_commands = are_commands_waiting || self.prepared.is_some() || self.uncommitted.has_commands;
-        if has_commands && !contents.flushers.is_empty() {
-            let put_off = contents.answers.extract_if(.., |(asker, _)| contents.flushers.contains(asker));
-            self.uncommitted.answers.extend(put_off);
+        self.committing.iter_mut().for_each(|next| next.awaited_since = now.elapsed);
+        let next = self.committing.front_mut().map(|next| &mut next.contents).filter(|next| next.has_commands);
+        if let Some(later) = if has_commands { Some(&mut self.uncommitted) } else { next } {
+            later.answers.extend(contents.answers.extract_if(.., |(asker, _)| contents.flushers.contains(asker)));
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
         self.cadence.published(now.elapsed);
@@ -752,7 +779,8 @@ impl LiveGeneration {
         }
         let DueBarrier { epoch, commit, data_epoch, takes_all } = self.cadence.next(now.elapsed)?;
         let (then, uptime) = self.last_uptime;
-        let uptime = uptime + (now.elapsed - then).min(self.max_uptime_step);
+        let step = (now.elapsed - then).min(self.max_uptime_step.saturating_sub(self.unconfirmed_uptime));
+        let uptime = uptime + step;
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
         // The leader's own steps can't be refused as a command is, but a new generation undoes them.
         if commit
@@ -764,13 +792,15 @@ impl LiveGeneration {
         }
         if commit {
             self.last_uptime = (now.elapsed, uptime);
+            self.unconfirmed_uptime = if self.committing.is_empty() { Duration::ZERO } else { step };
             let mut contents = take(&mut self.uncommitted);
             let stays_out =
                 |view: &_| self.shed.contains(view) || self.trailing.contains(view) && !self.rejoining.contains(view);
             self.uncommitted.newly_ready.extend(contents.newly_ready.extract_if(.., stays_out));
-            self.committing = Some(Committing {
+            self.committing.push_back(Committing {
                 epoch,
                 barrier_at: now,
+                awaited_since: now.elapsed,
                 uptime,
                 times: vec![clocks.steady_time],
                 retention_clock: clocks.retention_clock,

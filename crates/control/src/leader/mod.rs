@@ -454,14 +454,9 @@ impl Leader {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Paced(pace) => self.pace = pace,
                     Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
-                    Progress::Uploaded(upload, store_wait) => {
-                        let last = (self.commit.as_ref(), &self.catalog);
-                        if let Some(proposal) = live.uploaded(now, worker, (upload, store_wait), last) {
-                            out.push(proposal);
-                            self.slowness.observe(live.proposal_timing(now));
-                            self.narrow_links.clear();
-                            self.judge_slowness(now, out);
-                        }
+                    Progress::Uploaded(epoch, upload, store_wait) => {
+                        live.uploaded(now, worker, epoch, (upload, store_wait));
+                        self.propose(now, out);
                     }
                     Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
@@ -476,6 +471,17 @@ impl Leader {
                     }
                 }
             }
+        }
+    }
+
+    /// Hands the oldest commit in flight to the log, if all its uploads are in.
+    fn propose(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let Phase::Running(live) = &mut self.phase else { return };
+        if let Some(proposal) = live.propose(now, (self.commit.as_ref(), &self.catalog)) {
+            out.push(proposal);
+            self.slowness.observe(live.proposal_timing(now));
+            self.narrow_links.clear();
+            self.judge_slowness(now, out);
         }
     }
 
@@ -602,6 +608,7 @@ impl Leader {
             self.recent_commits.pop_front();
         }
         self.recent_commits.push_back(status);
+        self.propose(now.elapsed, out);
     }
 
     fn advance(&mut self, now: Now, out: &mut Vec<Action>) {

@@ -16,8 +16,8 @@ fn slow_workers_get_one_barrier_and_then_no_burst_but_a_commit() {
 #[test]
 fn barriers_go_on_while_a_commit_is_slow() {
     let mut story = Story::running(true);
-    story.stall(UPLOADS).wait(2500).expect("2; 3; 4; 5!; 6; 7; 8; 9; 10; 11");
-    story.resume().expect("committed 5; 12!; committed 12");
+    story.stall(UPLOADS).wait(2500).expect("2; 3; 4; 5!; 6; 7; 8; 9!; 10; 11");
+    story.wait(750).expect("12; 13; 14").resume().expect("committed 5; 15!; committed 9; committed 15");
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod gate;
 mod health;
 mod indexes;
 mod membership;
+mod overlap;
 mod overload;
 mod placement;
 mod shadows;
@@ -457,7 +458,7 @@ impl Story {
                 took: Default::default(),
             };
             let store_wait = self.store_waits.get(self.names[link.0 as usize]).copied().unwrap_or_default();
-            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload, store_wait))));
+            news.extend(barrier.commit.then_some((link, Progress::Uploaded(barrier.epoch, upload, store_wait))));
         }
         news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::write::{BulkWrite, RowMap, Seen, Ticket, Write};
-use seamline_core::{Catalog, Changes, Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Error, MAX_COMMITS_IN_FLIGHT, RelationId, Result, SqlState};
 use seamline_store::State;
 use tokio::time::Instant;
 
@@ -21,8 +21,8 @@ use crate::selection::pinned_keys;
 
 /// The most rows of a table that are reserved one by one. A transaction with more reserves the table.
 const MAX_ROWS: u64 = 4096;
-/// A session hears of a conflict at the next commit, which is known to have ended once another begins.
-const COMMITS_UNTIL_TOLD: u32 = 2;
+/// A session hears of a conflict at the next commit, which is known to have ended once too many others have begun.
+const COMMITS_UNTIL_TOLD: u32 = 1 + MAX_COMMITS_IN_FLIGHT as u32;
 /// The longest that streams wait for a transaction. It adds to the staleness of their tables' views.
 const MAX_PAUSE: Duration = Duration::from_millis(1500);
 /// How often a transaction has been run again before it pauses streams. By then a reservation alone has failed it.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use seamline_control::message::{FromLeader, Probe, Progress, Suspicion, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
 use seamline_core::{Catalog, Commit, Extent, Generation, ObjectName, Position, Result, Timeline, epochs_to_skip};
@@ -165,23 +166,29 @@ impl Coordinator {
         while let Some(record) = records.recv().await {
             let is_takeover = entry.number == claim;
             let began = Instant::now();
-            let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
-            let (has_entry, unconfirmed) =
-                futures::join!(self.may_follow(&entry, is_takeover), term.lookups.unconfirmed(stored));
-            if !has_entry || !unconfirmed.is_empty() && !self.is_in_store(&entry, &unconfirmed).await {
-                return;
-            }
-            let (last, looked_up_at) = (entry.clone(), Instant::now());
+            // Nothing names the documents until the entry is copied, so they are stored during the looks.
+            let proposal = if let Record::Commit(proposal) = &record { Some(&**proposal) } else { None };
+            let looking = async {
+                self.may_record(&entry, is_takeover, proposal, &term.lookups).await.then(Instant::now).ok_or(())
+            };
+            let storing = async {
+                let Some(proposal) = proposal else { return Ok(Default::default()) };
+                let outdated = entry.commit.as_ref().filter(|last| proposal.trailing.lacks(last));
+                Ok(futures::join!(
+                    OptionFuture::from(outdated.map(|last| self.store_record(last, proposal))),
+                    self.store_catalog(&mut catalogs, &mut planner, proposal, &entry)
+                ))
+            };
+            let Ok((looked_up_at, (last_record, catalog))) = futures::try_join!(looking, storing) else { return };
+            let last = entry.clone();
             entry.number += 1;
             let mut commit = None;
             match record {
                 Record::Generation(generation) => entry.generation = generation,
                 Record::Commit(mut proposal) => {
-                    if let Some(last) = entry.commit.as_ref().filter(|last| proposal.trailing.lacks(last)) {
-                        let record = self.store_record(last, &proposal).await;
+                    if let Some((last, record)) = entry.commit.as_ref().zip(last_record) {
                         proposal.trailing.add(last, record);
                     }
-                    let catalog = self.store_catalog(&mut catalogs, &mut planner, &proposal, &entry).await;
                     let lineage = entry.commit.take().map(|last| last.lineage).unwrap_or_default();
                     let lineage = lineage.then(Position { timeline: entry.timeline, epoch: proposal.epoch });
                     let (completed, _) = commit.insert(proposal.complete(catalog, lineage));
@@ -202,8 +209,12 @@ impl Coordinator {
                 if std::mem::replace(&mut last_generation, commit.generation) != commit.generation {
                     tracing::info!("generation {} has committed", commit.generation);
                 }
-                tracing::debug!(epoch = commit.epoch.0, lookups = unconfirmed.len(), took = ?began.elapsed(), "published");
-                let steps = [("lookups", looked_up_at), ("catalog", completed_at), ("mirror", copied_at), ("log", Instant::now())];
+                let steps = [
+                    ("lookups", looked_up_at),
+                    ("catalog", completed_at),
+                    ("mirror", copied_at),
+                    ("log", Instant::now()),
+                ];
                 term.phases.published(began, &steps);
                 term.catalog.set(&commit.catalog, catalogs.last());
                 published.send_replace(Some(Arc::new((commit.clone(), holdings))));
@@ -213,17 +224,32 @@ impl Coordinator {
         }
     }
 
+    /// Whether an entry may follow the `last`, and its store has all the objects that the entry's `proposal` rests on.
+    async fn may_record(
+        &self,
+        last: &Entry,
+        is_takeover: bool,
+        proposal: Option<&Proposal>,
+        lookups: &Lookups,
+    ) -> bool {
+        let Some(proposal) = proposal else { return self.may_follow(last, &[], is_takeover).await };
+        let (unsought, not_found) =
+            lookups.unconfirmed((proposal.generation, proposal.epoch), proposal.stored().collect());
+        let (may_follow, not_found) = futures::join!(self.may_follow(last, &unsought, is_takeover), not_found);
+        may_follow && (not_found.is_empty() || self.is_in_store(last, &not_found).await)
+    }
+
     /// Copies the `entry` that follows `last` to the store. Returns whether it may then be appended: since the first look, the
     /// log may have been rebuilt elsewhere, or a leader of another log may have come.
     async fn copy_to_store(&self, last: &Entry, entry: &Entry, is_takeover: bool) -> bool {
         let attempt = async || -> Result<bool> {
             if !is_takeover {
                 self.mirror.copy(entry).await?;
-                return Ok(self.may_follow(last, false).await);
+                return Ok(self.may_follow(last, &[], false).await);
             }
             self.mirror.announce_takeover(entry).await?;
             let (is_confirmed, has_last) =
-                futures::join!(self.mirror.confirm_takeover(Some(last), entry), self.may_follow(last, true));
+                futures::join!(self.mirror.confirm_takeover(Some(last), entry), self.may_follow(last, &[], true));
             Ok(is_confirmed? && has_last)
         };
         loop {
@@ -235,10 +261,10 @@ impl Coordinator {
         }
     }
 
-    /// Whether its store has the log's `last` entry, and no other coordinator has announced that it writes the next.
-    async fn may_follow(&self, last: &Entry, is_takeover: bool) -> bool {
+    /// Whether its store has the log's `last` entry and these `objects`, and no other coordinator has announced that it writes the next.
+    async fn may_follow(&self, last: &Entry, objects: &[ObjectName], is_takeover: bool) -> bool {
         let is_deposed = async { !is_takeover && self.mirror.is_taken_over(last.number + 1).await };
-        futures::join!(self.is_in_store(last, &[]), is_deposed) == (true, false)
+        futures::join!(self.is_in_store(last, objects), is_deposed) == (true, false)
     }
 
     /// Whether its own store has the log's `last` entry, and the `objects` that the workers have stored since.
@@ -396,8 +422,8 @@ async fn hear(
             continue;
         } else if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
             tracing::warn!("{name} can't go on with generation {generation}: {reason}");
-        } else if let ToLeader::Progress(_, Progress::Uploaded(upload, _)) = &message {
-            lookups.begin(upload);
+        } else if let ToLeader::Progress(generation, Progress::Uploaded(epoch, upload, _)) = &message {
+            lookups.begin((*generation, *epoch), upload);
         }
         events.send((Event::Heard(id, message), None)).await.ok()?;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::{ObjectName, Upload};
+use seamline_core::{Epoch, Generation, ObjectName, Upload};
 use seamline_store::Bucket;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,15 +19,18 @@ const GOOD_FOR: Duration = Duration::from_secs(1);
 /// The most lookups of one report that are in flight.
 const LOOKUPS_AT_ONCE: usize = 32;
 
-/// The lookups of the reports that no commit has used yet, by the objects of their manifests.
+/// The lookups of the reports that no commit has used yet, by their commits.
 #[derive(Clone)]
 pub(super) struct Lookups {
     bucket: Bucket,
-    reports: Arc<Mutex<BTreeMap<ObjectName, Report>>>,
+    reports: Arc<Mutex<BTreeMap<CommitId, Vec<Report>>>>,
 }
+
+type CommitId = (Generation, Epoch);
 
 struct Report {
     arrived_at: Instant,
+    objects: Vec<ObjectName>,
     found: AbortOnDropHandle<Vec<ObjectName>>,
 }
 
@@ -36,8 +39,8 @@ impl Lookups {
         Self { bucket, reports: Arc::default() }
     }
 
-    /// Begins to look for the objects that `upload` says are stored.
-    pub fn begin(&self, upload: &Upload) {
+    /// Begins to look for the objects that an `upload` for a `commit` says are stored.
+    pub fn begin(&self, commit: CommitId, upload: &Upload) {
         let (bucket, objects) = (self.bucket.clone(), upload.stored.clone());
         let found = AbortOnDropHandle::new(tokio::spawn(async move {
             let bucket = &bucket;
@@ -45,17 +48,28 @@ impl Lookups {
             let lookups = stream::iter(objects).map(look_for).buffer_unordered(LOOKUPS_AT_ONCE);
             lookups.filter_map(std::future::ready).collect().await
         }));
-        self.reports.lock().insert(upload.manifest.object, Report { arrived_at: Instant::now(), found });
+        let report = Report { arrived_at: Instant::now(), objects: upload.stored.clone(), found };
+        self.reports.lock().entry(commit).or_default().push(report);
     }
 
-    /// Those of a commit's `stored` objects that it can't vouch for. It forgets all reports.
-    pub async fn unconfirmed(&self, mut stored: Vec<ObjectName>) -> Vec<ObjectName> {
-        let (mut reports, mut found) = (std::mem::take(&mut *self.reports.lock()), BTreeSet::new());
-        reports.retain(|manifest, report| report.arrived_at.elapsed() < GOOD_FOR && stored.contains(manifest));
-        for report in reports.into_values() {
-            found.extend(report.found.await.unwrap_or_default());
-        }
-        stored.retain(|object| !found.contains(object));
-        stored
+    /// Those of a `commit`'s `stored` objects that it can't vouch for: some are known at once, as their reports are old, and the others
+    /// once its lookups end. It forgets the reports of that commit, and of earlier ones.
+    pub fn unconfirmed(
+        &self,
+        commit: CommitId,
+        mut stored: BTreeSet<ObjectName>,
+    ) -> (Vec<ObjectName>, impl Future<Output = Vec<ObjectName>> + use<>) {
+        let mut reports = self.reports.lock().remove(&commit).unwrap_or_default();
+        self.reports.lock().retain(|other, _| *other > commit);
+        reports.retain(|report| report.arrived_at.elapsed() < GOOD_FOR);
+        let objects = reports.iter().flat_map(|report| &report.objects);
+        let mut sought = BTreeSet::from_iter(objects.filter_map(|object| stored.take(object)));
+        let not_found = async move {
+            for report in reports {
+                report.found.await.iter().flatten().for_each(|object| _ = sought.remove(object));
+            }
+            Vec::from_iter(sought)
+        };
+        (Vec::from_iter(stored), not_found)
     }
 }

@@ -92,8 +92,8 @@ impl PhaseClock {
                     timed.ended_at = now;
                 }
             }
-            Progress::Uploaded(upload, ..) => {
-                if let Some(commit) = in_flight.iter_mut().find(|commit| !commit.members.contains_key(link)) {
+            Progress::Uploaded(epoch, upload, _) => {
+                if let Some(commit) = in_flight.iter_mut().find(|commit| commit.own.epoch == *epoch) {
                     commit.members.insert(*link, upload.took);
                     commit.uploaded_at = now;
                 }

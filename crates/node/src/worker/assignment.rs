@@ -246,7 +246,7 @@ impl WorkerAssignment {
                 let (leader, store_waits) = (self.leader.clone(), store_waits.clone());
                 // Among the tasks of the next epoch, the report would wait for most of that.
                 self.spawn(&host.storing, async move {
-                    upload.await.map(|it| leader.report(Progress::Uploaded(it, store_waits.take())))
+                    upload.await.map(|it| leader.report(Progress::Uploaded(last, it, store_waits.take())))
                 });
             }
         }

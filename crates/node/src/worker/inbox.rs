@@ -8,6 +8,9 @@
 //! If quotas have fallen meanwhile, a stream's last batches stay for the epoch after, as if they had been admitted later. So
 //! rows that turn costly make no two long epochs in a row. They stay only once, as they hold capacity that others may wait for.
 //!
+//! A generation's first data epoch has the backlog of a recovery, and views grow staler until it commits. So it takes only each producer's
+//! [oldest](Inflow::oldest) rows, and calls for the next at once. That one runs while the first is being committed.
+//!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
 
@@ -90,6 +93,8 @@ struct State {
     /// The last epoch that was taken, and how many of those so far commit.
     taken: Epoch,
     commits: u64,
+    /// Whether any was a data epoch.
+    has_taken_data: bool,
     next: Admitted,
     /// The rows of the last epoch that was taken, and their tables' rates then.
     taken_rows: BTreeMap<RelationId, u64>,
@@ -361,11 +366,23 @@ impl Inbox {
         let paused = if has_room && !is_last_chance { paused } else { &[] };
         let mut entries = Vec::new();
         if is_due {
-            let fits = match barrier.takes_all || is_last_chance {
+            let takes_all = barrier.takes_all || is_last_chance;
+            let mut fits = match takes_all {
                 true => vec![true; state.next.entries.len()],
                 false => self.credit_gate.still_fit(state.next.entries.iter().map(|entry| &entry.permit.rows)),
             };
+            let is_first = barrier.data_epoch
+                && !replace(&mut state.has_taken_data, true)
+                && !takes_all
+                && std::env::var("X_LONG").is_err();
+            if is_first {
+                let batches = state.next.entries.iter().map(|it| (producer_of(&it.batch), &it.permit.rows.rows[..]));
+                fits.iter_mut().zip(self.inflow.oldest(batches)).for_each(|(fits, is_oldest)| *fits &= is_oldest);
+            }
             entries = state.next.take_except(paused, fits);
+            if is_first && !state.next.entries.is_empty() {
+                self.leader.report(Progress::Needs(Need::DataEpoch, barrier.epoch.next()));
+            }
         }
         (state.taken, state.taken_rows, state.taken_rates) = (barrier.epoch, BTreeMap::new(), self.inflow.rates());
         state.inbox_time = entries.first().map_or(Duration::ZERO, |oldest| oldest.admitted_at.elapsed());

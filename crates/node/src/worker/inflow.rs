@@ -146,6 +146,22 @@ impl Inflow {
         })
     }
 
+    /// Which of some `batches`, each a producer's rows, are the oldest: within what that producer steadily sends in a [`MIN_WINDOW`].
+    /// Its first batch is, and so are all of one without a steady rate.
+    pub(super) fn oldest<'a>(&self, batches: impl Iterator<Item = (&'a str, &'a [(RelationId, u64)])>) -> Vec<bool> {
+        let (tables, mut ahead) = (&self.0.lock().tables, BTreeMap::<_, u64>::new());
+        let is_oldest = |(producer, rows): (&'a str, &[(RelationId, u64)])| {
+            rows.iter().fold(true, |is_oldest, &(table, rows)| {
+                let rate =
+                    tables.get(&table).and_then(|it| it.producers.get(producer)).map_or(0.0, Producer::steady_rate);
+                let ahead = ahead.entry((table, producer)).or_default();
+                let is_within = (std::mem::replace(ahead, *ahead + rows) as f64) < rate * MIN_WINDOW.as_secs_f64();
+                is_oldest && (is_within || rate == 0.0)
+            })
+        };
+        batches.map(is_oldest).collect()
+    }
+
     /// Notes that a `producer`'s batch of these `rows` has been admitted.
     pub(super) fn admit(&self, producer: &str, rows: &[(RelationId, u64)]) {
         let State { tables, inherited, .. } = &mut *self.0.lock();

@@ -11,11 +11,12 @@
 //!
 //! The monotonic clock stops while a machine is suspended, and the wall clock may be set back. So a lease ends by either.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use seamline_core::{Epoch, Generation, Result};
+use seamline_core::{Epoch, Generation, MAX_COMMITS_IN_FLIGHT, Result};
 use seamline_store::Bucket;
 use seamline_store::log::{CommitLog, LEASE, Mirror};
 use tokio::time::Instant;
@@ -33,8 +34,8 @@ pub(super) struct Lease {
     since: Mutex<Option<Moment>>,
     /// The generation in which it was last renewed after a lapse.
     floor: Mutex<Generation>,
-    /// The last epoch that was to be committed with this worker's manifest, and when its barrier arrived.
-    proposed: Mutex<Option<(Epoch, Moment)>>,
+    /// The last epochs that were to be committed with this worker's manifests, and when their barriers arrived. Newest first.
+    proposed: Mutex<VecDeque<(Epoch, Moment)>>,
     /// Held while the bucket is asked, so that waiting reads share the answer.
     asking: tokio::sync::Mutex<()>,
 }
@@ -51,11 +52,13 @@ impl Lease {
     }
 
     pub(super) fn hear_of_barrier(&self, to_commit: Epoch) {
-        *self.proposed.lock() = Some((to_commit, self.now()));
+        let mut proposed = self.proposed.lock();
+        proposed.truncate(MAX_COMMITS_IN_FLIGHT - 1);
+        proposed.push_front((to_commit, self.now()));
     }
 
     pub(super) fn hear_of_commit(&self, generation: Generation, epoch: Epoch) {
-        if let Some((_, barrier_at)) = self.proposed.lock().filter(|(proposed, _)| *proposed == epoch) {
+        if let Some(&(_, barrier_at)) = self.proposed.lock().iter().find(|(proposed, _)| *proposed == epoch) {
             self.renew(barrier_at, generation);
         }
     }
@@ -141,6 +144,14 @@ mod tests {
         elsewhere.copy(&Entry { number: rebuilt.number + 1, ..rebuilt }).await.unwrap();
         elsewhere.copy(&entry).await.unwrap();
         assert!(confirm().await.is_err());
+    }
+
+    #[test]
+    fn a_commit_renews_a_lease_although_the_next_has_begun() {
+        let lease = Lease::new(Arc::new(SystemTime::now));
+        [1, 2].into_iter().for_each(|epoch| lease.hear_of_barrier(Epoch(epoch)));
+        lease.hear_of_commit(Generation(1), Epoch(1));
+        assert!(lease.covers(lease.now()));
     }
 
     #[test]

@@ -24,6 +24,8 @@ use tokio::io::{copy_bidirectional, duplex};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
+use crate::delays::Link;
+
 /// The first table of a cluster. It has no key, so a batch that is applied twice shows.
 pub const TABLE: RelationId = RelationId(2);
 
@@ -73,6 +75,8 @@ pub struct Rig {
     switch: Arc<Switch>,
     pub log: CommitLog,
     pub bucket: Bucket,
+    /// That of each node, unless links take no time.
+    link: Option<Link>,
 }
 
 impl Rig {
@@ -105,7 +109,7 @@ impl Rig {
         .await
     }
 
-    fn worker_with_costs(&self, name: &'static str, processor_time: fn() -> Duration) -> Worker {
+    pub fn worker_with_costs(&self, name: &'static str, processor_time: fn() -> Duration) -> Worker {
         let (environment, executor) = (self.environment(name), Executor::simulated(processor_time));
         let [foreground, storing, background] =
             [Class::Epochs, Class::Flushes, Class::Backfills].map(|it| executor.pool(it));
@@ -116,8 +120,16 @@ impl Rig {
     }
 
     async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
-        let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
-        let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
+        Self::start_on(Bucket::new(Arc::new(object_store::memory::InMemory::new())), None, key, start_nodes).await
+    }
+
+    pub async fn start_on<T>(
+        bucket: Bucket,
+        link: Option<Link>,
+        key: Vec<usize>,
+        start_nodes: impl FnOnce(&Self) -> (Worker, T),
+    ) -> (Self, Worker, T) {
+        let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket, link };
         let (a, b) = start_nodes(&rig);
         let column = Column {
             name: "n".into(),
@@ -147,7 +159,7 @@ impl Rig {
         self.coordinator_with(name, Settings { partitions: 8, expected_workers: 2, ..Settings::default() })
     }
 
-    fn coordinator_with(&self, name: &'static str, settings: Settings) -> Arc<Coordinator> {
+    pub fn coordinator_with(&self, name: &'static str, settings: Settings) -> Arc<Coordinator> {
         Arc::new(Coordinator::new(
             name.into(),
             name.into(),
@@ -202,8 +214,9 @@ impl Rig {
         let (listener, incoming) = mpsc::unbounded_channel();
         self.switch.listeners.lock().insert(name.into(), listener);
         let started = tokio::time::Instant::now();
+        let port: Arc<dyn Network> = Arc::new(Port { name, switch: self.switch.clone(), incoming: incoming.into() });
         Environment {
-            network: Arc::new(Port { name, switch: self.switch.clone(), incoming: incoming.into() }),
+            network: self.link.map_or(port.clone(), |link| link.before(port)),
             log: self.log.clone(),
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             machine_uptime: || None,

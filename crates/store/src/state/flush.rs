@@ -6,6 +6,7 @@
 //!
 //! A commit waits for the slowest upload of all workers, so each makes three: the rows, and twice an object with the vital rows
 //! and the manifest. Only rows that overflow an object add to that, and the rare commit that closes changelog segments.
+//! A worker whose state hasn't changed makes none, and reports its last manifest again.
 //!
 //! > A manifest's object is named after all others that the manifest names. The collector tells by that what a pinned commit needs.
 
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
+use super::ingest::Ingested;
 use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Shared};
 use crate::trace::manifest::ManifestWriter;
@@ -40,6 +42,8 @@ pub(super) struct Checkpoint {
     pub histories: BTreeMap<ArrangementId, History>,
     /// The object with the new ones among their changelog segments.
     pub changelog_segments: Option<(Hold, Bytes)>,
+    /// The runs of its epochs that were ingested while the checkpoint before was under way.
+    pub ingested: Vec<Ingested>,
     /// Objects that it is to report as held, though it may list none of them: see [`received`](super::received).
     pub delivered: Vec<Hold>,
     pub scans: Bytes,
@@ -81,7 +85,8 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 }
 
 async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
-    let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
+    let (Flush { runs, backlogs, mut checkpoint }, objects) = (flush, &shared.objects);
+    checkpoint.iter_mut().flat_map(|it| it.ingested.drain(..)).for_each(Ingested::settle);
     let began = Instant::now();
     let mut writer = objects.writer(Errand::Flush);
     let written = Written::by(&mut writer, shared, runs, backlogs, checkpoint.as_ref()).await?;
@@ -89,8 +94,13 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
         return writer.finish().await.map(|()| written.install(shared));
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
-    let (object, bytes) = writer.vital_object();
-    let extent = manifests.write(&manifest, object, bytes);
+    // One that was named before an object of this worker's won't do, even if only a receiver lists that object.
+    let unchanged =
+        manifests.unchanged(&manifest, |object| objects.is_newest(object)).filter(|_| std::env::var("X_BUSY").is_err());
+    let extent = unchanged.unwrap_or_else(|| {
+        let (object, bytes) = writer.vital_object();
+        manifests.write(&manifest, object, bytes)
+    });
     let put_changelog_segments = async {
         let Some((name, bytes)) = &checkpoint.changelog_segments else { return Ok(()) };
         retry(|| objects.store.bucket().put_vital(**name, bytes.clone())).await?;
@@ -107,8 +117,10 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     let stored = objects.stored.lock().drain(..).filter(|object| held.contains(object)).collect();
     let changelog_segments =
         manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();
-    objects.is_committing.send_replace(false);
-    objects.store.keep_own(extent, Manifest { traces: unheld, ..manifest });
+    objects.checkpoints.send_modify(|under_way| under_way.start += 1);
+    if unchanged.is_none() {
+        objects.store.keep_own(extent, Manifest { traces: unheld, ..manifest });
+    }
     let failing = checkpoint.failing;
     let upload = Upload {
         manifest: extent,

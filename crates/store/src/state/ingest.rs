@@ -1,7 +1,8 @@
 //! Runs that are stored first and added to an arrangement later, as RocksDB ingests a file. No flush or commit waits for them.
 //!
 //! A manifest must list just the runs of its epoch. So a run that is ingested while a checkpoint is under way is readable
-//! at once, but joins the stored runs only after that checkpoint's manifest.
+//! at once, but joins the stored runs only after that checkpoint's manifest. If the next checkpoint is taken before then, the run
+//! goes with it to the flush task, which adds it between the two manifests.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use seamline_core::{Epoch, Partition, Result};
 
 use super::writer::{Errand, Input};
-use super::{Shared, State};
+use super::{Arrangement, Shared, State};
 use crate::trace::run::Run;
 use crate::{ArrangementId, Block, Key, Layout, Pool, Trace};
 
@@ -29,6 +30,17 @@ pub struct Bulk {
     pub blocks: Vec<Block>,
     /// Ranges that cover all partitions, in order.
     pub shards: Vec<Range<Partition>>,
+}
+
+/// So many runs that were ingested into an arrangement together. They must be settled in the order that they came.
+pub(super) struct Ingested(Arc<Arrangement>, usize);
+
+impl Ingested {
+    /// Moves them among the stored runs.
+    pub fn settle(self) {
+        let runs = &mut *self.0.runs.lock();
+        runs.stored.extend(runs.ingested.drain(..self.1));
+    }
 }
 
 impl RunWriter {
@@ -86,21 +98,18 @@ impl State {
         if let Some(backlog) = self.backlogs.get_mut(&id) {
             stored.runs.iter().for_each(|run| backlog.push(epoch, run.clone()));
         }
-        let arrangement = self.arrangement(id);
+        let (arrangement, count) = (self.arrangement(id), stored.runs.len());
         arrangement.runs.lock().ingested.extend(stored.runs);
-        self.ingesting.push(arrangement);
+        self.ingesting.push(Ingested(arrangement, count));
         self.last_changes.insert(id.relation, epoch);
     }
 
     /// Moves ingested runs among the stored ones, unless a checkpoint is under way.
     pub(super) fn settle_ingested(&mut self) {
-        if self.ingesting.is_empty() || *self.shared.objects.is_committing.borrow() {
+        if self.ingesting.is_empty() || !self.shared.objects.checkpoints.borrow().is_empty() {
             return;
         }
-        for arrangement in self.ingesting.drain(..) {
-            let runs = &mut *arrangement.runs.lock();
-            runs.stored.append(&mut runs.ingested);
-        }
+        self.ingesting.drain(..).for_each(Ingested::settle);
         self.shared.stored.send_replace(());
     }
 }

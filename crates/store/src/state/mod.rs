@@ -33,6 +33,7 @@ use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
+use self::ingest::Ingested;
 pub use self::ingest::{Bulk, RunWriter};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
@@ -95,8 +96,8 @@ pub struct State {
     last_changes: BTreeMap<RelationId, Epoch>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
-    /// The arrangements that have [`Runs::ingested`].
-    ingesting: Vec<Arc<Arrangement>>,
+    /// Those of the [`Runs::ingested`] that no checkpoint has been given.
+    ingesting: Vec<Ingested>,
     /// The objects of the runs that have been [delivered](received) since the last checkpoint.
     delivered: Vec<Hold>,
     fresh_bytes: u64,
@@ -134,7 +135,7 @@ struct Runs {
     merges: Vec<Merge>,
     /// The layers that a merge could not read.
     damaged: Vec<Layer>,
-    /// Stored too, but later than the checkpoint that is under way.
+    /// Stored too, but later than a checkpoint that is under way. Oldest first.
     ingested: Vec<Arc<Run>>,
     received: Received,
     /// In memory, oldest first. The first `flushing` are with the flush task.
@@ -454,8 +455,8 @@ impl State {
         let (done, upload) = oneshot::channel();
         let mut arrangements = self.shared.arrangements.lock().clone();
         arrangements.retain(|id, _| id.index != ArrangementId::TRANSIENT);
-        self.shared.objects.is_committing.send_replace(true);
-        let changelog_segments = self.close_changelog_segments();
+        self.shared.objects.checkpoints.send_modify(|under_way| under_way.end += 1);
+        let (changelog_segments, ingested) = (self.close_changelog_segments(), std::mem::take(&mut self.ingesting));
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
         let delivered = std::mem::take(&mut self.delivered);
         self.flush(Some(Checkpoint {
@@ -463,6 +464,7 @@ impl State {
             backlogs,
             histories,
             changelog_segments,
+            ingested,
             delivered,
             scans,
             failing,
@@ -484,14 +486,15 @@ impl State {
     }
 
     /// Moves the oldest commits of each long history to a changelog segment, unless a flow has yet to see them. None of
-    /// them is the commit that is under way, so their changes are stored.
+    /// them is a commit that is under way, so their changes are stored.
     ///
     /// Returns the one object that is to have those segments, if there are any.
     fn close_changelog_segments(&mut self) -> Option<(Hold, Bytes)> {
         let (objects, mut closed) = (&self.shared.objects, None);
+        let under_way = objects.checkpoints.borrow().len();
         for (&id, history) in &mut self.histories {
             let size = objects.sizes.changelog_segment_commits;
-            if history.commits.len() > size
+            if history.commits.len() >= size + under_way
                 && let Some((&first, _)) = history.commits.first_key_value()
                 && let Some((&last, &Milestone { at, .. })) = history.commits.iter().nth(size - 1)
                 && self.seen.get(&id).is_none_or(|&seen| seen >= last)

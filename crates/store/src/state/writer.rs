@@ -3,7 +3,7 @@
 //!
 //! All workers get the same shares of the same changes, so their merges fall due in the same second. Lest they fill the
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker. Nor does a
-//! backfill begin one then, if the two would share a link.
+//! backfill begin one then, if the two would share a link. Commits may overlap without a gap, so each waits for one at most.
 //!
 //! The flush, each lane of merges and each shard of a shipment has a writer. Ordinary pages are small, and only as many are
 //! packed at once as there are threads. A page of very wide rows has no such bound, so those take turns within
@@ -84,8 +84,8 @@ impl From<Trace> for Input {
 pub(super) struct Objects {
     pub store: Store,
     pub sizes: Sizes,
-    /// From a checkpoint until its manifest is stored.
-    pub is_committing: watch::Sender<bool>,
+    /// The numbers of the checkpoints that have been taken, and whose manifests are not stored yet.
+    pub checkpoints: watch::Sender<Range<usize>>,
     pub fuel: Arc<Fuel>,
     large_pages: Queue,
     names: Mutex<Names>,
@@ -112,7 +112,7 @@ impl Objects {
         Self {
             store,
             sizes,
-            is_committing: watch::Sender::new(false),
+            checkpoints: watch::Sender::new(0..0),
             fuel: Arc::new(Fuel::new(sizes.slice_bytes, background.clone())),
             large_pages: Queue::new(Holder::Writers.share(memory::limit()), LARGE_PAGE_LEASE),
             names: Mutex::new(Names { next, holds: Vec::new() }),
@@ -135,6 +135,11 @@ impl Objects {
         let name = names.next;
         names.next.sequence += 1;
         names.hold(name)
+    }
+
+    /// Whether no name has been given out since `object`'s.
+    pub fn is_newest(&self, object: ObjectName) -> bool {
+        self.names.lock().next.sequence == object.sequence + 1
     }
 
     /// The objects that are held, and the first sequence number that is not yet given out.
@@ -329,7 +334,8 @@ impl Writer<'_> {
         if is_merge
             || matches!(self.errand, Errand::Ingest | Errand::Ship | Errand::Spill) && store.bucket().is_remote()
         {
-            let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
+            let oldest = self.objects.checkpoints.borrow().start;
+            let _ = self.objects.checkpoints.subscribe().wait_for(|under_way| !under_way.contains(&oldest)).await;
         }
         if is_vital {
             seal(&mut bytes);

@@ -27,8 +27,8 @@ use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
 
-/// Enough for the commit in flight, the latest, and reads that began just before that.
-const OWN_MANIFESTS_KEPT: usize = 3;
+/// Enough for the commits in flight, the latest, and reads that began just before that.
+const OWN_MANIFESTS_KEPT: usize = seamline_core::MAX_COMMITS_IN_FLIGHT + 2;
 /// Those of older commits that are being read, and of workers that are gone.
 const FETCHED_MANIFESTS_KEPT: usize = 8;
 /// The capacity of the memory cache, unless another is given.

@@ -119,7 +119,10 @@ impl Audit {
             };
             assert!(!is_late_swap, "a replacement that trails is swapped in at epoch {epoch}");
         }
-        assert!(report.held_back.values().all(|&time| time <= clock::now()), "the waits of writers are counted more than once");
+        assert!(
+            report.held_back.values().all(|&time| time <= clock::now()),
+            "the waits of writers are counted more than once"
+        );
         Mark::WritersHeldBack.hit_if(!report.held_back.is_empty());
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         // No commit may show it: such a view can rejoin before the next, while its own readers still trail.
@@ -128,6 +131,16 @@ impl Audit {
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
         Mark::DeposedWorkerStepped.hit_if(is_deposed);
+        if barrier.commit && !is_deposed {
+            let published = entry.commit.as_ref().map_or(Epoch(0), |commit| commit.epoch);
+            let earlier = self.steps.phases.range((generation, published.next().min(epoch))..(generation, epoch));
+            let in_flight = 1 + earlier.filter(|(_, phases)| phases.contains(&Phase::Committing)).count();
+            assert!(
+                in_flight <= seamline_core::MAX_COMMITS_IN_FLIGHT,
+                "{in_flight} commits are in flight at epoch {epoch}"
+            );
+            Mark::CommitsOverlapped.hit_if(in_flight > 1);
+        }
         let scans = dataflow.scans().rows();
         Mark::ScannerScanned.hit_if(scans.iter().any(|scan| scan.worker == SCANNER));
         let is_mixed = |scans: &[PartitionScan]| scans.iter().any(|scan| scan.done != scans[0].done);

@@ -85,6 +85,14 @@ impl ManifestWriter {
         delta
     }
 
+    /// Where the last manifest is, if it equals `manifest` and its object still `is_newest`.
+    pub fn unchanged(&self, manifest: &Manifest, is_newest: impl Fn(ObjectName) -> bool) -> Option<Extent> {
+        let last = self.chain.last().filter(|last| is_newest(last.delta.object))?;
+        let (delta, _) = last.outline.diff(manifest, |run| RunRef::Inline(run.clone()));
+        let Delta { traces, histories, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
+        (traces.is_empty() && histories.is_empty() && merges.is_empty() && scans.is_none()).then_some(last.delta)
+    }
+
     /// How many deltas the next is to rest on, for a manifest of so many runs. None, if most of the state has been dropped.
     fn links_to_keep(&self, run_count: usize) -> usize {
         let first = self.chain.iter().take(1).flat_map(|link| link.outline.traces.values());
