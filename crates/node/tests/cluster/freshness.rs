@@ -102,7 +102,7 @@ impl Setting {
             let time =
                 |index| if self.has_hot_key && index == 1 { time::<HOT_KEY_PERCENT> as fn() -> _ } else { time::<100> };
             let workers =
-                Vec::from_iter((0..self.workers).map(|it| rig.worker_with_costs(format!("w{it}").leak(), time(it))));
+                Vec::from_iter((0..self.workers).map(|it| rig.worker_with_costs(format!("w{it}").leak(), time(it), None)));
             (workers[0].clone(), workers)
         })
         .await;
@@ -160,9 +160,9 @@ async fn explore() {
     let cluster =
         Setting { workers: n("W") as usize, put: n("PUT"), delay: n("DELAY"), has_hot_key: n("HOT") > 0 }.start().await;
     sleep(Duration::from_secs(5)).await;
-    let idle = cluster.watch(20).await.puts_per_second;
+    let idle = cluster.watch(8).await.puts_per_second;
     let cluster = cluster.loaded(n("LOAD") as u32).await;
-    let seen = cluster.watch(30).await;
+    let seen = cluster.watch(20).await;
     let phases = cluster.workers[0].status().await.unwrap().phases;
     eprintln!("PHASES {}", Vec::from_iter(phases.iter().map(|it| it.to_string())).join(" "));
     let mut ready = Vec::new();
@@ -171,7 +171,8 @@ async fn explore() {
         sleep(Duration::from_millis(1300)).await;
     }
     sleep(Duration::from_millis(5000 + n("PHASE"))).await;
+    if n("NOLOSS") > 0 { return eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?}"); }
     cluster.rig.cut_off("w2");
-    let loss = cluster.watch(25).await;
+    let loss = cluster.watch(15).await;
     eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?} loss={:.2?}", loss.peak);
 }
