@@ -123,8 +123,8 @@ pub(crate) struct Cadence {
     is_expedited: bool,
     /// Whether barriers go at once, until one has begun a [reserved](Self::reserve_epoch) epoch.
     wants_reserved: bool,
-    /// Whether the catalog has changed since the last barrier that commits.
-    pub(crate) has_definitions: bool,
+    /// Whether the next commit [ends a backfill](Self::commit_verdict).
+    has_verdict: bool,
     pub(crate) held: bool,
 }
 
@@ -162,7 +162,7 @@ impl Cadence {
             must_commit: true,
             is_expedited: false,
             wants_reserved: false,
-            has_definitions: false,
+            has_verdict: false,
             held: false,
             settings,
         }
@@ -186,6 +186,13 @@ impl Cadence {
     /// Asks that `epoch` or a later one meet a need. Nothing more is sent if one already has.
     pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
         self.asked[need as usize] = self.asked[need as usize].max(epoch);
+    }
+
+    /// Asks for the commit that makes a view ready, or fails it. That goes at once even behind another in flight, as it has little to store.
+    /// The commit of a view's creation does not: it would take the place that this one needs a moment later.
+    pub(crate) fn commit_verdict(&mut self) {
+        self.ask(Need::Commit, self.next_epoch());
+        self.has_verdict = true;
     }
 
     pub(crate) fn skip_epoch(&mut self) {
@@ -324,7 +331,7 @@ impl Cadence {
         if commit {
             (self.last_commit, self.must_commit, self.is_expedited) = (self.last, false, false);
             self.uploading_since.push_back(now);
-            self.has_definitions = false;
+            self.has_verdict = false;
         }
         Some(DueBarrier { epoch: self.last.epoch, commit, data_epoch, takes_all })
     }
@@ -378,7 +385,6 @@ impl Cadence {
     ///
     /// It doesn't set out to [queue](Self::unqueued_at) behind one in flight, where it would only grow stale. It also follows that one
     /// by the freshness, so a slow store gets no more commits than a quick one. A generation's first has no data, and doesn't count.
-    /// Nor does a commit of definitions wait, such as that of a view's readiness: it has little to store, and a client waits for it.
     /// Commits that take [`STUCK_AFTER`] go one at a time, or backfills would always be behind one that is stuck.
     fn may_commit_at(&self) -> Option<Duration> {
         let took = self.uploads.took + self.publication.took;
@@ -388,7 +394,7 @@ impl Cadence {
             _ if self.held && !self.must_commit => None,
             0 => Some(Duration::ZERO),
             in_flight if in_flight >= MAX_COMMITS_IN_FLIGHT || !may_overlap => None,
-            _ if self.has_definitions && self.is_asked(Need::Commit) => Some(Duration::ZERO),
+            _ if self.has_verdict || self.is_expedited => Some(Duration::ZERO),
             _ if self.last_commit.epoch == self.first => Some(self.last_commit.at + self.settings.barrier_interval),
             _ => Some(self.unqueued_at().max(self.last_commit.at + self.settings.freshness)),
         }
@@ -508,7 +514,6 @@ mod tests {
             }
             cadence.finished(at(2700), MAX_PERIOD);
             [Need::DataEpoch, Need::Commit].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
-            cadence.has_definitions = true;
             cadence.expedite_commit();
             let first = (2700..=3500).find_map(|now| {
                 (now == published_at).then(|| (cadence.uploaded(at(now)), cadence.published(at(now))));

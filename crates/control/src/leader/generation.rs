@@ -501,7 +501,7 @@ impl LiveGeneration {
                 }
             }
             self.definitions.append(&mut definitions);
-            (self.uncommitted.catalog_changed, self.cadence.has_definitions) = (true, true);
+            self.uncommitted.catalog_changed = true;
             self.ask(Need::Barrier, self.cadence.next_epoch());
             definitions = shadows::sweep(&self.catalog);
             if definitions.is_empty() {
@@ -653,7 +653,7 @@ impl LiveGeneration {
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if definitions.iter().any(is_final) || !rejoining.is_empty() {
-            self.ask(Need::Commit, self.cadence.next_epoch());
+            self.cadence.commit_verdict();
         }
         (self.rejoining, self.shed) = (rejoining, shed);
         self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });

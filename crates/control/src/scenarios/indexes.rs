@@ -53,7 +53,7 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     story.index_candidate("v", 1, true);
     story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9! v:ready; committed 7; ok; committed 9");
     story.index_candidate("w", 2, false).wait(250);
-    story.expect("10! +w w:own w:stage0; 11 w:stage1; 12! w:ready; committed 10; ok; 13 w:publish; committed 12; 14 u:shares7 v:shares7 -; 15");
+    story.expect("10! +w w:own w:stage0; 11 w:stage1; 12! w:ready; committed 10; ok; 13 w:publish; 14 u:shares7 v:shares7 -; committed 12; 15");
 }
 
 #[test]
@@ -122,7 +122,12 @@ fn an_index_that_is_cancelled_just_before_its_commit_stays_for_the_views_that_ha
     let (mut story, index) = (with_table(), RelationId(3));
     let table = story.catalog.get(TABLE).unwrap();
     let relation = Relation::of_index("i".into(), Index::new(TABLE, vec![0], &[], [1]), table);
-    story.stall(UPLOADS).command(Command::Flush).command(Command::Create { relation, if_not_exists: false }).wait(1000);
+    story
+        .stall(UPLOADS)
+        .command(Command::Flush)
+        .wait(1000)
+        .command(Command::Create { relation, if_not_exists: false })
+        .wait(1000);
     story.index_candidate("v", 1, false).command(Command::Cancel(index)).resume().wait(1000);
     assert!(story.committed.find("v").unwrap().1.view().unwrap().shared().eq([index]));
     assert!(story.committed.get(index).is_some_and(|index| !index.is_named()));

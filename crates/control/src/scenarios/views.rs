@@ -71,7 +71,7 @@ fn cancelling_fails_a_view_that_has_readers_and_spares_a_view_that_is_ready() {
 #[test]
 fn a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun() {
     let mut story = backfilling(true);
-    story.stall(UPLOADS).command(Command::Flush).create("second_in_flight", None);
+    story.stall(UPLOADS).command(Command::Flush).wait(1000);
     story.finish_stages("a", 2).finish_stages("b", 2).wait(1000);
     assert!(story.catalog.get(RelationId(3)).unwrap().is_ready());
     story.command(Command::Cancel(RelationId(3))).resume().wait(1000);
@@ -81,9 +81,9 @@ fn a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun() {
 #[test]
 fn a_flush_waits_for_a_command_that_it_may_have_overtaken() {
     let mut story = Story::running(true);
-    story.stall(UPLOADS).command(Command::Flush).create("t", None).create("u", None).expect("2!; 3! +t; 4 +u");
-    story.resume().expect("committed 2; 5!; committed 3; ok; committed 5; ok; ok");
-    story.command(Command::Flush).expect("6!; committed 6; ok");
+    story.stall(UPLOADS).command(Command::Flush).create("t", None).expect("2!; 3 +t");
+    story.resume().expect("committed 2; 4!; committed 4; ok; ok");
+    story.command(Command::Flush).expect("5!; committed 5; ok");
 }
 
 #[test]

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::delays::{Link, PUTS, SlowBucket};
 use crate::rig::{Rig, TABLE, batch, rows_at, rows_of};
 
+const PROMISE: Duration = Duration::from_secs(5);
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
 const ROWS_PER_WORKER: u32 = 5;
 /// What a hot key adds to its owner's work, as measured in `journal/day-on-120.md`.
@@ -101,8 +102,9 @@ impl Setting {
             tokio::spawn(async move { leader.run().await });
             let time =
                 |index| if self.has_hot_key && index == 1 { time::<HOT_KEY_PERCENT> as fn() -> _ } else { time::<100> };
-            let workers =
-                Vec::from_iter((0..self.workers).map(|it| rig.worker_with_costs(format!("w{it}").leak(), time(it), None)));
+            let workers = Vec::from_iter(
+                (0..self.workers).map(|it| rig.worker_with_costs(format!("w{it}").leak(), time(it), None)),
+            );
             (workers[0].clone(), workers)
         })
         .await;
@@ -166,13 +168,60 @@ async fn explore() {
     let phases = cluster.workers[0].status().await.unwrap().phases;
     eprintln!("PHASES {}", Vec::from_iter(phases.iter().map(|it| it.to_string())).join(" "));
     let mut ready = Vec::new();
-    for _ in 0..3 {
+    for round in 0..n("VIEWS").max(3) {
         ready.push(cluster.create(0).await);
-        sleep(Duration::from_millis(1300)).await;
+        sleep(Duration::from_millis(3000 + 370 * round)).await;
     }
     sleep(Duration::from_millis(5000 + n("PHASE"))).await;
-    if n("NOLOSS") > 0 { return eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?}"); }
+    let ready = ready.iter().sum::<Duration>() / ready.len() as u32;
+    if n("NOLOSS") > 0 {
+        return eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?}");
+    }
     cluster.rig.cut_off("w2");
     let loss = cluster.watch(15).await;
     eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?} loss={:.2?}", loss.peak);
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_slow_bucket_commits_overlap_and_come_no_more_often_than_behind_a_quick_one() {
+    let cluster = Setting { workers: 4, put: 400, delay: 2, has_hot_key: false }.start().await.loaded(20).await;
+    let seen = cluster.watch(20).await;
+    // A commit takes 1.5 s, so with one at a time staleness would peak at over twice that.
+    assert!(seen.peak < Duration::from_millis(3300) && seen.puts_per_second < 20.0, "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_workers_of_an_idle_cluster_write_nothing() {
+    let cluster = Setting { workers: 8, put: 20, delay: 2, has_hot_key: false }.start().await;
+    cluster.create(0).await;
+    sleep(Duration::from_secs(5)).await;
+    let seen = cluster.watch(30).await;
+    assert!(seen.puts_per_second < 1.5, "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_loss_the_oldest_rows_are_committed_first() {
+    let cluster = Setting { workers: 6, put: 100, delay: 2, has_hot_key: false }.start().await.loaded(55).await;
+    cluster.rig.cut_off("w2");
+    while cluster.workers[0].snapshot().await.unwrap().workers_and_threads().0 == 6 {
+        sleep(BETWEEN_BATCHES).await;
+    }
+    let last_offset = || ACKNOWLEDGED.get().unwrap().0;
+    let (before, backlog) = (last_offset(), staleness());
+    while last_offset() == before {
+        sleep(BETWEEN_BATCHES).await;
+    }
+    let first = BETWEEN_BATCHES * (last_offset() - before);
+    assert!(backlog > 2 * first && first > Duration::from_secs(1), "{first:?} of {backlog:?}");
+    sleep(Duration::from_secs(40)).await;
+    assert!(cluster.watch(10).await.peak < PROMISE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hundred_and_twenty_workers_keep_the_promise_while_a_view_is_built() {
+    let cluster = Setting { workers: 120, put: 300, delay: 20, has_hot_key: true }.start().await.loaded(20).await;
+    let (seen, took) = tokio::join!(cluster.watch(10), cluster.create(1));
+    assert!(seen.median < Duration::from_secs(3) && seen.peak < PROMISE, "{seen:?}");
+    assert!(took < Duration::from_secs(15), "{took:?}");
+    assert_eq!(cluster.workers[0].snapshot().await.unwrap().workers_and_threads().0, 120, "nobody is left out");
 }
