@@ -99,7 +99,11 @@ impl TableCost {
         let (few, many) = if anchor.rows < sample.rows { (anchor, sample) } else { (sample, anchor) };
         if many.rows >= 2 * few.rows {
             let of_few = many.time.saturating_sub(few.time).mul_f64(few.rows as f64 / (many.rows - few.rows) as f64);
-            (self.fixed, self.anchor) = (few.time.saturating_sub(of_few), Some(sample));
+            // If the fewer rows took clearly longer, the machine's speed has changed between the two.
+            if 4 * few.time <= 5 * many.time {
+                self.fixed = few.time.saturating_sub(of_few);
+            }
+            self.anchor = Some(sample);
         } else if 8 * many.rows <= 9 * few.rows {
             // Against a time from before the machine slowed down, half the rows would seem to save nothing.
             self.anchor = Some(Sample { rows: anchor.rows, ..sample });
@@ -195,7 +199,7 @@ impl Quotas {
             let (whole, too_many) = ((self.limit / self.seconds(table, 1)) as u64, self.backpressured.get(&table));
             let rows = too_many.map_or(whole, |rows| whole.min(rows / self.workers as u64) / BACKPRESSURED_DIVISOR);
             let share_per_row = self.seconds(table, 1) / DATA_EPOCH_TIME.as_secs_f64();
-            let steady_rows = (self.steady_limit / self.seconds(table, 1)) as u64;
+            let steady_rows = too_many.map_or((self.steady_limit / self.seconds(table, 1)) as u64, |_| 0);
             (table, Quota { rows: rows.max(1), steady_rows, share_per_row, is_backpressured: too_many.is_some() })
         };
         self.readers.keys().map(quota).collect()
@@ -329,7 +333,7 @@ mod tests {
         let mut quotas = quotas(1);
         take_in(&mut quotas, 1000, 0.0);
         quotas.backpressured.insert(TABLE, 1000);
-        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, is_backpressured: true, .. }));
+        assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, steady_rows: 0, is_backpressured: true, .. }));
     }
 
     #[test]
