@@ -133,6 +133,7 @@ def test_an_older_copy_of_a_store_from_the_same_term_is_not_mended(launch, tmp_p
     with cluster.paused(*cluster.nodes):
         time.sleep(1)
         copy = shutil.copytree(cluster.folder / "store", tmp_path / "copy")
+    patiently(cluster.sql, "INSERT INTO t VALUES (1)")
     patiently(cluster.pass_commits, 5)
     cluster.kill()
     cluster.nodes = []

@@ -5,10 +5,8 @@
 //! view, so there is one data epoch for each commit unless an inbox fills. The barriers between are next to free. They pace
 //! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
 //!
-//! > Only processor time keeps commits further apart than the freshness that is asked for. Waiting does so only where it must.
-//!
-//! So a commit [needn't wait](Cadence::may_commit_at) until the one before is published, and the [spacing](Cadence::spacing) of
-//! data epochs beyond the freshness goes by their processor time.
+//! A commit [needn't wait](Cadence::may_commit_at) until the one before is published. So behind a slow store the workers upload one
+//! while the leader publishes the last.
 //!
 //! A [trial](crate::load::admission) takes the place of a regular data epoch, and leaves the commit to the barrier after it.
 //!
@@ -97,9 +95,8 @@ pub(crate) struct Cadence {
     publication: Stage,
     /// When all rest that is owed would be over.
     rested_at: Duration,
-    /// How long the last data epoch took, and for how long it held each core of the busiest worker.
+    /// How long the last data epoch took.
     pub(crate) data_epoch_took: Duration,
-    processor_time: Duration,
     /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
     data_epoch_period: Duration,
     was_called_for: bool,
@@ -148,7 +145,6 @@ impl Cadence {
             publication: Stage::default(),
             data_epoch_took: Duration::ZERO,
             rested_at: now,
-            processor_time: Duration::ZERO,
             data_epoch_period: Duration::ZERO,
             was_called_for: false,
             was_trial: false,
@@ -243,12 +239,11 @@ impl Cadence {
         if self.is_expedited { until } else { Duration::ZERO }
     }
 
-    /// Notes that all workers have run the last barrier's epoch, the busiest in this `processor_time` for each core. Returns how
-    /// long that took, and the data epoch if it was one.
-    pub(crate) fn finished(&mut self, now: Duration, processor_time: Duration) -> (Duration, Option<DataEpoch>) {
+    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
+    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
         match was_data_epoch {
-            true => (self.data_epoch_took, self.processor_time) = (took, processor_time.min(took)),
+            true => self.data_epoch_took = took,
             false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
         }
         self.finished_at = Some(now);
@@ -257,7 +252,7 @@ impl Cadence {
         }
         let period = self.data_epoch_period;
         if was_data_epoch {
-            let own = if self.was_called_for { period } else { period.max(self.max_spacing()) };
+            let own = if self.was_called_for { period } else { period.max(self.spacing()) };
             self.slot = if self.was_trial { own.max(self.slot) } else { own };
         }
         (took, was_data_epoch.then_some(DataEpoch { took, period, slot: self.slot }))
@@ -348,28 +343,11 @@ impl Cadence {
     }
 
     /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so it is paid seldom.
-    /// An epoch of many workers mostly waits, which takes nothing from backfills. So beyond the freshness, only processor time counts.
+    /// But a cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
     fn spacing(&self) -> Duration {
-        if std::env::var("X_WALL").is_ok() {
-            return self.max_spacing();
-        }
-        self.spacing_up_to((self.processor_time * DATA_EPOCH_SPACING).max(self.settings.freshness))
-    }
-
-    /// What the spacing would be if data epochs used all their time, as they would with more to do.
-    fn max_spacing(&self) -> Duration {
-        self.spacing_up_to(Duration::MAX)
-    }
-
-    /// A cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
-    /// Whatever the `limit`, two sevenths of the time are left for the barriers of statements and of backfills.
-    fn spacing_up_to(&self, limit: Duration) -> Duration {
         let took = self.data_epoch_took;
-        (took * DATA_EPOCH_SPACING)
-            .min(EPOCH_DEADLINE.saturating_sub(took))
-            .min(limit)
-            .max(took * 7 / 5)
-            .min(MAX_PERIOD)
+        let with_reserve = EPOCH_DEADLINE.saturating_sub(took).max(took * 7 / 5);
+        (took * DATA_EPOCH_SPACING).min(with_reserve).min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {
@@ -388,8 +366,7 @@ impl Cadence {
     /// Commits that take [`STUCK_AFTER`] go one at a time, or backfills would always be behind one that is stuck.
     fn may_commit_at(&self) -> Option<Duration> {
         let took = self.uploads.took + self.publication.took;
-        let may_overlap =
-            std::env::var("X_ONE").is_err() && self.settings.early_commit && !self.wants_reserved && took < STUCK_AFTER;
+        let may_overlap = self.settings.early_commit && !self.wants_reserved && took < STUCK_AFTER;
         match self.uploading_since.len() + self.uploaded_at.len() {
             _ if self.held && !self.must_commit => None,
             0 => Some(Duration::ZERO),
@@ -434,15 +411,10 @@ impl Cadence {
 mod tests {
     use super::*;
 
-    /// Plays a minute in which each data epoch takes so many milliseconds, and of those on the processor; and each commit so many for
-    /// its uploads, and for its publication. Returns the commits and the data epochs of its last 30 s, and the highest age of the oldest
-    /// data epoch that was not yet published, in milliseconds.
-    fn play_with(
-        freshness: u64,
-        [took, processor_time]: [u64; 2],
-        stages: [u64; 2],
-        is_saturated: bool,
-    ) -> (u32, u32, u64) {
+    /// Plays a minute in which each data epoch takes so many milliseconds, and each commit so many for its uploads and for its
+    /// publication. Returns the commits and the data epochs of its last 30 s, and the highest age of the oldest data epoch that was not
+    /// yet published, in milliseconds.
+    fn play_with(freshness: u64, took: u64, stages: [u64; 2], is_saturated: bool) -> (u32, u32, u64) {
         let settings = Settings { freshness: Duration::from_millis(freshness), ..Settings::default() };
         let mut cadence = Cadence::new(settings, Epoch(0), Duration::ZERO);
         let (mut finishes_at, mut found, mut shown_at) = (None, (0, 0, 0), Duration::ZERO);
@@ -452,7 +424,7 @@ mod tests {
             let now = Duration::from_millis(millisecond);
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
             if finishes_at == Some(millisecond) {
-                cadence.finished(now, Duration::from_millis(processor_time));
+                cadence.finished(now);
                 is_saturated.then(|| cadence.ask(Need::DataEpoch, cadence.next_epoch()));
             }
             found.2 = found.2.max((now - shown_at).as_millis() as u64);
@@ -479,9 +451,9 @@ mod tests {
         found
     }
 
-    /// The same for epochs that never wait, and a publication that takes no time.
+    /// The same for a publication that takes no time.
     fn play(freshness: u64, data_epoch_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
-        play_with(freshness, [data_epoch_took; 2], [upload_took, 0], is_saturated)
+        play_with(freshness, data_epoch_took, [upload_took, 0], is_saturated)
     }
 
     #[test]
@@ -495,10 +467,10 @@ mod tests {
         let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
         cadence.ask(Need::DataEpoch, cadence.next_epoch());
         cadence.next(at(1500));
-        cadence.finished(at(2000), MAX_PERIOD);
+        cadence.finished(at(2000));
         assert!(cadence.plan_trial(at(2000), &[Entrant { is_retry: false }], false));
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
-        let DataEpoch { period, slot, .. } = cadence.finished(at(2450), MAX_PERIOD).1.unwrap();
+        let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));
     }
 
@@ -510,15 +482,15 @@ mod tests {
             for now in [1000, 1500] {
                 cadence.force_commit();
                 assert!(cadence.next(at(now)).unwrap().commit);
-                (now == 1000).then(|| cadence.finished(at(now), MAX_PERIOD));
+                (now == 1000).then(|| cadence.finished(at(now)));
             }
-            cadence.finished(at(2700), MAX_PERIOD);
+            cadence.finished(at(2700));
             [Need::DataEpoch, Need::Commit].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
             cadence.expedite_commit();
             let first = (2700..=3500).find_map(|now| {
                 (now == published_at).then(|| (cadence.uploaded(at(now)), cadence.published(at(now))));
                 let barrier = cadence.next(at(now))?;
-                cadence.finished(at(now), MAX_PERIOD);
+                cadence.finished(at(now));
                 Some((barrier.commit, barrier.data_epoch)).filter(|&it| it != (false, false))
             });
             assert_eq!(first, Some((!data_goes_first, data_goes_first)));
@@ -533,17 +505,11 @@ mod tests {
     #[test]
     fn commits_overlap_as_far_as_the_freshness_asks_and_none_queues_behind_another() {
         // One at a time, staleness would peak at twice the sum of the three times.
-        assert_eq!(play_with(1000, [100, 100], [600, 600], false), (30, 30, 2300));
-        assert_eq!(play_with(1000, [1000, 300], [700, 500], false), (21, 21, 3600));
-        assert_eq!(play_with(1000, [100, 100], [1900, 100], false), (16, 16, 4000));
-        assert_eq!(play_with(1000, [100, 100], [100, 1900], false), (16, 16, 4000));
-        assert_eq!(play_with(1000, [100, 100], [2000, 2000], false).2, 8200);
-    }
-
-    #[test]
-    fn data_epochs_that_mostly_wait_are_spaced_by_their_processor_time() {
-        let peak = |processor_time| play_with(1000, [400, processor_time], [50, 50], false).2;
-        assert_eq!([400, 300, 100].map(peak), [2100, 1700, 1500]);
+        assert_eq!(play_with(1000, 100, [600, 600], false), (30, 30, 2300));
+        assert_eq!(play_with(1000, 1000, [700, 500], false), (21, 21, 3600));
+        assert_eq!(play_with(1000, 100, [1900, 100], false), (16, 16, 4000));
+        assert_eq!(play_with(1000, 100, [100, 1900], false), (16, 16, 4000));
+        assert_eq!(play_with(1000, 100, [2000, 2000], false).2, 8200);
     }
 
     #[test]

@@ -576,8 +576,7 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let processor_time = reports.iter().map(|report| report.processor_time).max().unwrap_or_default();
-        let (took, data_epoch) = self.cadence.finished(now, processor_time);
+        let (took, data_epoch) = self.cadence.finished(now);
         if let Some(data_epoch) = &data_epoch {
             // Resent batches may have called for it before a commit was due, but their changes are the stalest.
             if !self.recovery.has_taken_data() {

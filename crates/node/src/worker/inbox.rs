@@ -371,10 +371,7 @@ impl Inbox {
                 true => vec![true; state.next.entries.len()],
                 false => self.credit_gate.still_fit(state.next.entries.iter().map(|entry| &entry.permit.rows)),
             };
-            let is_first = barrier.data_epoch
-                && !replace(&mut state.has_taken_data, true)
-                && !takes_all
-                && std::env::var("X_LONG").is_err();
+            let is_first = barrier.data_epoch && !replace(&mut state.has_taken_data, true) && !takes_all;
             if is_first {
                 let batches = state.next.entries.iter().map(|it| (producer_of(&it.batch), &it.permit.rows.rows[..]));
                 fits.iter_mut().zip(self.inflow.oldest(batches)).for_each(|(fits, is_oldest)| *fits &= is_oldest);

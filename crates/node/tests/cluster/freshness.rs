@@ -117,7 +117,7 @@ impl Running {
     async fn loaded(self, percent: u32) -> Self {
         self.create(percent).await;
         tokio::spawn(produce(self.workers[0].clone(), ROWS_PER_WORKER * self.workers.len() as u32));
-        sleep(Duration::from_secs(15)).await;
+        sleep(Duration::from_secs(10)).await;
         self
     }
 
@@ -154,32 +154,6 @@ impl Running {
         let puts_per_second = (PUTS.get() - puts) as f64 / f64::from(seconds);
         Seen { median: ages[ages.len() / 2], peak: ages[ages.len() - 1], puts_per_second }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn explore() {
-    let n = |name: &str| std::env::var(name).map_or(0, |it| it.parse::<u64>().unwrap());
-    let cluster =
-        Setting { workers: n("W") as usize, put: n("PUT"), delay: n("DELAY"), has_hot_key: n("HOT") > 0 }.start().await;
-    sleep(Duration::from_secs(5)).await;
-    let idle = cluster.watch(8).await.puts_per_second;
-    let cluster = cluster.loaded(n("LOAD") as u32).await;
-    let seen = cluster.watch(20).await;
-    let phases = cluster.workers[0].status().await.unwrap().phases;
-    eprintln!("PHASES {}", Vec::from_iter(phases.iter().map(|it| it.to_string())).join(" "));
-    let mut ready = Vec::new();
-    for round in 0..n("VIEWS").max(3) {
-        ready.push(cluster.create(0).await);
-        sleep(Duration::from_millis(3000 + 370 * round)).await;
-    }
-    sleep(Duration::from_millis(5000 + n("PHASE"))).await;
-    let ready = ready.iter().sum::<Duration>() / ready.len() as u32;
-    if n("NOLOSS") > 0 {
-        return eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?}");
-    }
-    cluster.rig.cut_off("w2");
-    let loss = cluster.watch(15).await;
-    eprintln!("RESULT idle={idle:.1} {seen:.2?} ready={ready:.1?} loss={:.2?}", loss.peak);
 }
 
 #[tokio::test(start_paused = true)]

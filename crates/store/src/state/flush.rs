@@ -95,8 +95,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
     // One that was named before an object of this worker's won't do, even if only a receiver lists that object.
-    let unchanged =
-        manifests.unchanged(&manifest, |object| objects.is_newest(object)).filter(|_| std::env::var("X_BUSY").is_err());
+    let unchanged = manifests.unchanged(&manifest, |object| objects.is_newest(object));
     let extent = unchanged.unwrap_or_else(|| {
         let (object, bytes) = writer.vital_object();
         manifests.write(&manifest, object, bytes)
