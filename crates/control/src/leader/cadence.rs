@@ -83,6 +83,8 @@ pub(crate) struct Cadence {
     last: Sent,
     last_data_epoch: Epoch,
     last_commit: Sent,
+    /// When the epoch of that one ended.
+    last_commit_ran_at: Duration,
     /// Whether the generation resumes from a commit, and has had no data epoch yet.
     awaits_resends: bool,
     /// When the last barrier's epoch ended on all workers, unless it is still running.
@@ -122,6 +124,8 @@ pub(crate) struct Cadence {
     wants_reserved: bool,
     /// Whether the next commit [ends a backfill](Self::commit_verdict).
     has_verdict: bool,
+    /// Whether the next commit depends on the publication of the last, and so can't overlap it.
+    pub(crate) goes_alone: bool,
     pub(crate) held: bool,
 }
 
@@ -137,6 +141,7 @@ impl Cadence {
             last,
             last_data_epoch: start,
             last_commit: last,
+            last_commit_ran_at: now,
             awaits_resends: start > Epoch(0) && settings.early_commit,
             finished_at: Some(now),
             uploading_since: VecDeque::new(),
@@ -159,6 +164,7 @@ impl Cadence {
             is_expedited: false,
             wants_reserved: false,
             has_verdict: false,
+            goes_alone: false,
             held: false,
             settings,
         }
@@ -248,7 +254,7 @@ impl Cadence {
         }
         self.finished_at = Some(now);
         if let Some(since) = self.uploading_since.back_mut().filter(|_| self.last_commit.epoch == self.last.epoch) {
-            *since = now;
+            (*since, self.last_commit_ran_at) = (now, now);
         }
         let period = self.data_epoch_period;
         if was_data_epoch {
@@ -363,17 +369,21 @@ impl Cadence {
     ///
     /// It doesn't set out to [queue](Self::unqueued_at) behind one in flight, where it would only grow stale. It also follows that one
     /// by the freshness, so a slow store gets no more commits than a quick one. A generation's first has no data, and doesn't count.
-    /// Commits that take [`STUCK_AFTER`] go one at a time, or backfills would always be behind one that is stuck.
+    /// Commits that take under a barrier interval go one at a time, as overlapping would gain next to nothing. So do those that take
+    /// [`STUCK_AFTER`], or backfills would always be behind one that is stuck.
     fn may_commit_at(&self) -> Option<Duration> {
         let took = self.uploads.took + self.publication.took;
-        let may_overlap = self.settings.early_commit && !self.wants_reserved && took < STUCK_AFTER;
+        let may_overlap = self.settings.early_commit && !self.wants_reserved && !self.goes_alone && took < STUCK_AFTER;
+        let slow_at = self.last_commit_ran_at + self.settings.barrier_interval;
         match self.uploading_since.len() + self.uploaded_at.len() {
             _ if self.held && !self.must_commit => None,
             0 => Some(Duration::ZERO),
             in_flight if in_flight >= MAX_COMMITS_IN_FLIGHT || !may_overlap => None,
-            _ if self.has_verdict || self.is_expedited => Some(Duration::ZERO),
-            _ if self.last_commit.epoch == self.first => Some(self.last_commit.at + self.settings.barrier_interval),
-            _ => Some(self.unqueued_at().max(self.last_commit.at + self.settings.freshness)),
+            _ if (self.has_verdict || self.is_expedited) && took >= self.settings.barrier_interval => {
+                Some(Duration::ZERO)
+            }
+            _ if self.has_verdict || self.is_expedited || self.last_commit.epoch == self.first => Some(slow_at),
+            _ => Some(self.unqueued_at().max(self.last_commit.at + self.settings.freshness).max(slow_at)),
         }
     }
 

@@ -794,6 +794,8 @@ impl LiveGeneration {
             return Some(Action::Alarm(format!("epoch {epoch} is not committed: {flaw}")));
         }
         if commit {
+            // The next commit is to swap in the replacements that this one turns out to have whole.
+            self.cadence.goes_alone = self.catalog.with_shadows().any(|(_, it)| it.is_replacement() && it.is_ready());
             self.last_uptime = (now.elapsed, uptime);
             self.unconfirmed_uptime = if self.committing.is_empty() { Duration::ZERO } else { step };
             let mut contents = take(&mut self.uncommitted);

@@ -50,11 +50,11 @@ impl Story {
 fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     let mut story = with_table();
     story.index_candidate("u", 1, false);
-    story.expect("3! +u u:own u:stage0; 4 u:stage1; 5! u:ready; committed 3; ok; 6 u:publish; committed 5");
+    story.expect("3! +u u:own u:stage0; 4 u:stage1; 5 u:ready; committed 3; ok; 6! u:publish; committed 6");
     story.index_candidate("v", 1, true);
-    story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9! v:ready; committed 7; ok; committed 9");
+    story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9 v:ready; committed 7; ok; 10!; committed 10");
     story.index_candidate("w", 2, false).wait(250);
-    story.expect("10! +w w:own w:stage0; 11 w:stage1; 12! w:ready; committed 10; ok; 13 w:publish; 14 u:shares7 v:shares7 -; committed 12; 15");
+    story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
 fn the_readers_of_an_index_are_built_anew_whether_that_is_rebuilt_or_fails() {
     let (reader, index) = (RelationId(3), RelationId(4));
     let mut story = with_table();
-    story.index_candidate("u", 1, false).wait(1000);
+    story.index_candidate("u", 1, false);
     for state in [SqlState::CORRUPT, SqlState::REFUSED] {
         let mended = crate::builds::mend(&story.committed, &[(index, state.error("stuck"))].into());
         let is_queued =

@@ -22,7 +22,8 @@ fn a_statement_behind_another_commit_waits_for_the_freshness_but_a_view_that_is_
     let mut story = Story::running(true);
     story.create("t", None).stall(UPLOADS).command(Command::Flush).skip();
     story.report("a", Progress::Needs(Need::Commit, Epoch(4))).wait(999).expect("4; 5; 6").wait(1).expect("7!");
-    story.resume().wait(5000).stall(UPLOADS).finish_stages("a", 2).finish_stages("b", 2).skip().create("v", Some(2));
+    story.resume().stall(UPLOADS).command(Command::Flush).wait(300).resume();
+    story.stall(UPLOADS).finish_stages("a", 2).finish_stages("b", 2).skip().create("v", Some(2));
     assert!(story.trace.last().unwrap().ends_with("! v:ready"), "{:?}", story.trace);
 }
 

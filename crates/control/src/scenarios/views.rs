@@ -15,7 +15,7 @@ fn a_stage_ends_when_all_workers_have_finished_it_and_a_queued_view_starts_when_
     story.finish_stages("a", 2).wait(250).expect("9");
     story.finish_stages("b", 1).wait(250).expect("10; 11 v:stage1");
     story.finish_stages("b", 2).wait(250);
-    story.expect("12; 13! v:ready w:stage0; 14 w:stage1; 15! w:ready; committed 13; committed 15");
+    story.expect("12; 13! v:ready w:stage0; 14 w:stage1; 15 w:ready; committed 13; 16!; committed 16");
 }
 
 #[test]
@@ -71,8 +71,7 @@ fn cancelling_fails_a_view_that_has_readers_and_spares_a_view_that_is_ready() {
 #[test]
 fn a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun() {
     let mut story = backfilling(true);
-    story.stall(UPLOADS).command(Command::Flush).wait(1000);
-    story.finish_stages("a", 2).finish_stages("b", 2).wait(1000);
+    story.stall(UPLOADS).command(Command::Flush).wait(1000).finish_stages("a", 2).finish_stages("b", 2).wait(1000);
     assert!(story.catalog.get(RelationId(3)).unwrap().is_ready());
     story.command(Command::Cancel(RelationId(3))).resume().wait(1000);
     assert!(story.committed.get(RelationId(3)).is_none());
