@@ -123,7 +123,12 @@ fn an_index_that_is_cancelled_just_before_its_commit_stays_for_the_views_that_ha
     let (mut story, index) = (with_table(), RelationId(3));
     let table = story.catalog.get(TABLE).unwrap();
     let relation = Relation::of_index("i".into(), Index::new(TABLE, vec![0], &[], [1]), table);
-    story.stall(UPLOADS).command(Command::Create { relation, if_not_exists: false }).wait(1000);
+    story
+        .stall(UPLOADS)
+        .command(Command::Flush)
+        .wait(1000)
+        .command(Command::Create { relation, if_not_exists: false })
+        .wait(1000);
     story.index_candidate("v", 1, false).command(Command::Cancel(index)).resume().wait(1000);
     assert!(story.committed.find("v").unwrap().1.view().unwrap().shared().eq([index]));
     assert!(story.committed.get(index).is_some_and(|index| !index.is_named()));

@@ -71,7 +71,7 @@ fn cancelling_fails_a_view_that_has_readers_and_spares_a_view_that_is_ready() {
 #[test]
 fn a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun() {
     let mut story = backfilling(true);
-    story.stall(UPLOADS).command(Command::Flush).finish_stages("a", 2).finish_stages("b", 2).wait(1000);
+    story.stall(UPLOADS).command(Command::Flush).wait(1000).finish_stages("a", 2).finish_stages("b", 2).wait(1000);
     assert!(story.catalog.get(RelationId(3)).unwrap().is_ready());
     story.command(Command::Cancel(RelationId(3))).resume().wait(1000);
     assert!(story.committed.get(RelationId(3)).is_none());
