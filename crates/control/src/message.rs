@@ -216,6 +216,8 @@ pub enum Progress {
     Uploaded(Upload, StoreWait),
     /// It needs this of the given epoch or a later one, and would rather not wait for the timer.
     Needs(Need, Epoch),
+    /// The barrier after this epoch would end its part of these views' present stages. It says that of a view once for each epoch.
+    StagesEnd(Epoch, Vec<RelationId>),
     /// Why it can't reach this table's source, or that it can again.
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.

@@ -239,6 +239,8 @@ pub struct BuildProgress {
     pub wanted_rows: Vec<(u64, u64)>,
     /// What it takes up in the store.
     pub stored_bytes: u64,
+    /// Once all its stages are scanned: the most that it is likely to add to a data epoch here, if its build shows that.
+    pub upkeep: Option<Duration>,
     /// Why its scan can't come to an end, if so.
     pub hopeless: Option<Error>,
     /// If it trails, about how many changes wait for it; none, while they are few and recent.

@@ -5,6 +5,7 @@
 
 mod eta;
 mod space;
+pub(crate) mod stage_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -304,8 +305,9 @@ impl Builds {
                 let definitions =
                     (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
                 let needs_room = is_new && !view.has_had_capacity();
-                if needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet() {
-                    entering.push((id, Entrant { is_retry: is_ready }, definitions));
+                let is_judged = needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet();
+                if is_judged && !self.admission.admit_at_once(&self.load, id, &parts) {
+                    entering.push((id, self.admission.entrant(id, is_ready), definitions));
                 } else {
                     build.wait.attempt(conditions.now, !is_ready);
                     steps.enter(id, definitions);
@@ -382,6 +384,7 @@ impl Builds {
     /// Forgets the views that `catalog` doesn't have.
     pub(crate) fn retain(&mut self, catalog: &Catalog) {
         self.builds.retain(|id, _| catalog.get(*id).is_some());
+        self.admission.retain(catalog);
         self.retries.retain(|id, _| catalog.get(*id).is_some_and(|view| !view.is_ready()));
     }
 

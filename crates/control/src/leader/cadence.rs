@@ -69,8 +69,8 @@ pub(crate) struct Cadence {
     /// Whether it was a trial, and its [slot](DataEpoch::slot). A trial comes early, so it has at least that of the one before.
     was_trial: bool,
     slot: Duration,
-    /// When the trial that views wait for is due, and whether it is to have the changes of a whole period.
-    planned_trial: Option<(Duration, bool)>,
+    /// When the trial that views wait for is due, and the longest [`Entrant::period`] that it allows for.
+    planned_trial: Option<(Duration, Duration)>,
     /// Whether the next barrier begins a trial.
     is_trial_next: bool,
     next_timed: Duration,
@@ -156,11 +156,11 @@ impl Cadence {
     ///
     /// A first trial comes at once, unless other views `are_waiting` for idle time. Data epochs then leave those half of it.
     pub(crate) fn plan_trial(&mut self, now: Duration, entrants: &[Entrant], are_waiting: bool) -> bool {
-        let is_whole = entrants.iter().any(|entrant| entrant.is_retry);
+        let period = entrants.iter().map(|entrant| entrant.period).max().unwrap_or_default();
         let rest = if are_waiting { self.data_epoch_took } else { Duration::ZERO };
         let soon = (self.data_epoch_took + rest).max(self.settings.barrier_interval / 2).min(self.interval());
-        let planned = self.planned_trial.filter(|&(_, was_whole)| was_whole || !is_whole);
-        let plan = planned.unwrap_or((self.last.data_epoch_at + if is_whole { MAX_PERIOD } else { soon }, is_whole));
+        let planned = self.planned_trial.filter(|&(_, allowed)| allowed >= period);
+        let plan = planned.unwrap_or((self.last.data_epoch_at + soon.max(period), period));
         self.is_trial_next = !entrants.is_empty() && now >= plan.0 && !self.is_commit_urgent();
         self.planned_trial = (!entrants.is_empty() && !self.is_trial_next).then_some(plan);
         self.is_trial_next
@@ -365,7 +365,7 @@ mod tests {
         cadence.ask(Need::DataEpoch, cadence.next_epoch());
         cadence.next(at(1500));
         cadence.finished(at(2000));
-        assert!(cadence.plan_trial(at(2000), &[Entrant { is_retry: false }], false));
+        assert!(cadence.plan_trial(at(2000), &[Entrant { period: Duration::ZERO }], false));
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
         let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));

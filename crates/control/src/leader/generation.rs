@@ -18,6 +18,7 @@ use seamline_core::{
     SqlState, Trailing, Trial, Upload, WorkerIndex,
 };
 
+use crate::builds::stage_ends::StageEnds;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
@@ -124,6 +125,7 @@ pub(crate) struct LiveGeneration {
     rejoining: Vec<RelationId>,
     /// The views whose backfills the running epoch starts.
     starting: Vec<RelationId>,
+    stage_ends: StageEnds,
     /// The views that the next barrier sheds.
     shed: Vec<RelationId>,
     /// That of the next data epoch.
@@ -178,6 +180,7 @@ impl LiveGeneration {
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
             starting: Vec::new(),
+            stage_ends: StageEnds::default(),
             shed: Vec::new(),
             trial: Trial::default(),
             unsound: BTreeSet::new(),
@@ -521,6 +524,24 @@ impl LiveGeneration {
         self.cadence.ask(need, epoch);
     }
 
+    /// Takes a worker's [`StagesEnd`](crate::message::Progress::StagesEnd). One that a barrier has overtaken is of no use.
+    pub(crate) fn stages_end(&mut self, epoch: Epoch, views: &[RelationId]) {
+        if epoch.next() == self.next_epoch() {
+            self.stage_ends.arrive(views);
+            self.end_stages();
+        }
+    }
+
+    fn end_stages(&mut self) {
+        if let Some(next_stages) = self.stage_ends.take_due() {
+            self.ask(Need::Barrier, self.next_epoch());
+            // Other definitions may have changed those views since the workers spoke.
+            if self.definitions.is_empty() {
+                self.define(next_stages);
+            }
+        }
+    }
+
     pub(crate) fn ran(
         &mut self,
         now: Duration,
@@ -567,6 +588,8 @@ impl LiveGeneration {
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
         self.advance_views(now, data_epoch, &reports, builds);
+        self.stage_ends.observe(&reports);
+        self.end_stages();
     }
 
     /// Decides what follows for the views from all `reports` of an epoch. No other is running, so they are current.
@@ -789,6 +812,7 @@ impl LiveGeneration {
             Definition::SetState(view, ViewState::Backfilling { stage: 0 }) => Some(view),
             _ => None,
         }));
+        self.stage_ends = StageEnds::default();
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
         let barrier = Barrier {

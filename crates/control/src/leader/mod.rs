@@ -450,6 +450,7 @@ impl Leader {
                     }
                     Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
+                    Progress::StagesEnd(epoch, views) => live.stages_end(epoch, &views),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
                     Progress::Lag(relation, lag) => live.lags.hear(now, relation, worker, lag),

@@ -1,34 +1,63 @@
-//! Admission: which new views the epochs have room for. Nothing is predicted.
+//! Admission: which new views the epochs have room for.
 //!
-//! A view that has caught up enters *on trial*, in a data epoch that doesn't commit. It runs after the others, and is stopped if the
+//! Most views cost far less than the [room](Load::room), and their builds show it: see [`BuildProgress::upkeep`]. Such a view enters
+//! as soon as it has caught up. That figure is pessimistic, so it never keeps a view out.
+//!
+//! Any other view enters *on trial*, in a data epoch that doesn't commit. It runs after the others, and is stopped if the
 //! epoch reaches a deadline, so a trial costs only time that was spare. The next barrier commits at once. It takes the view out again
-//! unless the trial fitted the [room](Load::room), so no commit has had it readable.
+//! unless the trial fitted the room, so no commit has had it readable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use seamline_core::{Catalog, EpochReport, RelationId, Trial};
+use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId, Trial};
 
 use super::{DataEpoch, Load, MAX_OCCUPANCY, MAX_PERIOD, share};
 
 /// A view that has caught up, and is to enter the epochs on trial.
 #[derive(Clone, Copy)]
 pub(crate) struct Entrant {
-    /// Whether it has failed a trial. A first trial comes as early as it can, which overstates a fixed cost. Any other has the changes
-    /// of a whole [`MAX_PERIOD`].
-    pub(crate) is_retry: bool,
+    /// The least time whose changes its trial is to have. A first trial comes as early as it can, which overstates a fixed cost.
+    /// The second has a period in which that cost would fit twice, and any other has a whole [`MAX_PERIOD`].
+    pub(crate) period: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Admission {
     entrants: BTreeMap<RelationId, Entrant>,
+    /// The views that have entered without a trial since the last data epoch, each with the share of the time that it may take.
+    unmeasured: BTreeMap<RelationId, f64>,
+    /// The [`Entrant::period`] of each view whose second trial is to come.
+    second_periods: BTreeMap<RelationId, Duration>,
 }
 
 impl Admission {
+    /// Whether a view may enter without a trial, by all workers' reports of it. If so, its room is set aside.
+    pub(crate) fn admit_at_once(&mut self, load: &Load, view: RelationId, parts: &[&BuildProgress]) -> bool {
+        let upkeep = parts.iter().try_fold(Duration::ZERO, |most, part| Some(part.upkeep?.max(most)));
+        let room = load.room() - self.unmeasured.values().sum::<f64>();
+        let cost = upkeep.map(|time| share(time, MAX_PERIOD)).filter(|&cost| cost <= room && !load.is_full());
+        self.unmeasured.extend(cost.map(|cost| (view, cost)));
+        cost.is_some()
+    }
+
+    /// The terms of a view's next trial.
+    pub(crate) fn entrant(&self, view: RelationId, has_failed: bool) -> Entrant {
+        let retry = self.second_periods.get(&view).copied().unwrap_or(MAX_PERIOD);
+        Entrant { period: if has_failed { retry } else { Duration::ZERO } }
+    }
+
+    /// Forgets the views that `catalog` doesn't have.
+    pub(crate) fn retain(&mut self, catalog: &Catalog) {
+        self.unmeasured.retain(|view, _| catalog.get(*view).is_some());
+        self.second_periods.retain(|view, _| catalog.get(*view).is_some());
+    }
+
     /// Puts a view on trial in the next epoch, which must be a data epoch.
     pub(crate) fn enter(&mut self, view: RelationId, entrant: Entrant) {
         self.entrants.insert(view, entrant);
+        self.second_periods.remove(&view);
     }
 
     /// Forgets the trial of a generation that has ended.
@@ -56,15 +85,20 @@ impl Admission {
             *times.entry(view).or_default() += time / reports.len() as u32;
         }
         load.observe(epoch, times.values().sum(), reports);
+        self.unmeasured.clear();
 
         let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
         let mut left_out = Vec::new();
         for view in ranked.into_iter().filter(|view| !trailing.contains(view)) {
-            let Some(&Entrant { is_retry }) = entrants.get(&view) else { continue };
+            let Some(&Entrant { period }) = entrants.get(&view) else { continue };
             let time = times.get(&view).copied().unwrap_or_default();
-            match share(time, if is_retry { epoch.slot } else { epoch.period }) {
+            match share(time, if period == MAX_PERIOD { epoch.slot } else { epoch.period }) {
                 cost if cost <= load.room() => load.add(cost),
-                _ => left_out.push(view),
+                _ => {
+                    let fitting = MAX_PERIOD.mul_f64((2.0 * share(time, MAX_PERIOD) / load.room().max(0.01)).min(1.0));
+                    self.second_periods.extend(period.is_zero().then_some((view, fitting)));
+                    left_out.push(view);
+                }
             }
         }
         left_out

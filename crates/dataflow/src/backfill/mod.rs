@@ -48,6 +48,7 @@ mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use seamline_core::{Epoch, Partition};
 use seamline_store::{Key, Trace};
@@ -90,6 +91,24 @@ fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
 /// Names a step.
 pub(crate) type Ticket = u64;
 
+/// The processor time of one flow's steps.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StepTimes {
+    pub scans: Duration,
+    pub longest_scan: Duration,
+    /// Of the steps that only caught up.
+    pub catch_ups: Duration,
+}
+
+impl StepTimes {
+    pub fn add(&mut self, time: Duration, is_scan: bool) {
+        match is_scan {
+            true => (self.scans, self.longest_scan) = (self.scans + time, self.longest_scan.max(time)),
+            false => self.catch_ups += time,
+        }
+    }
+}
+
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {
     /// What has been emitted. The invariant is about this.
@@ -110,6 +129,8 @@ pub(crate) struct Backfill {
     pub scans_alone: bool,
     /// The partitions whose last scan ran on another worker, with its name.
     pub scanners: BTreeMap<Partition, String>,
+    /// Those of all its steps, unless it has resumed, and so doesn't know them all.
+    pub times: Option<StepTimes>,
 }
 
 impl Backfill {
@@ -121,7 +142,7 @@ impl Backfill {
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
             (partition, Progress { uncovered: start..end, epoch, chunked_catch_up: None, rows_scanned: 0 })
         });
-        Self::resume(input, ScanPositions::new(progress))
+        Self { times: Some(StepTimes::default()), ..Self::resume(input, ScanPositions::new(progress)) }
     }
 
     /// Goes on from positions that are committed, or that cover everything.
@@ -140,6 +161,7 @@ impl Backfill {
             rows_that_fit,
             scans_alone: false,
             scanners,
+            times: None,
         }
     }
 

@@ -112,14 +112,14 @@ impl Dataflow {
         };
         if !self.views.contains_key(&id) {
             self.create_arrangements(id);
-            let build = stage.map(|_| Build::new(self.limiter(definition.rate_limit), definition.placement));
+            let build = stage.map(|stage| Build::new(stage, self.limiter(definition.rate_limit), definition.placement));
             let graph = self.graphs.get(&self.catalog, id);
             self.views.insert(id, View { made_by: graph.fingerprint, graph, build });
         }
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
         build.has_had_capacity = definition.has_had_capacity();
-        assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
-        (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
+        assert!(stage.is_some() || build.is_scanned(), "a scan was cut short");
+        (build.next_stage, build.is_joining) = (stage.filter(|&it| it != build.stage), stage.is_none());
     }
 
     /// Has a view meet an index candidate as the catalog now says. What it kept for that goes to `successor`, or else is dropped.

@@ -25,6 +25,7 @@ mod round;
 mod scheduler;
 mod shared_lookups;
 mod split;
+mod upkeep;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +59,7 @@ use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::poll_background;
+use crate::runtime::upkeep::RecentChanges;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Reservations, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
@@ -116,8 +118,9 @@ pub struct Dataflow {
     has_delivered_layers: bool,
     /// See [`EpochReport::joining_time`].
     joining_time: Duration,
-    /// Whether a barrier has been asked for since the last one.
-    hurried: bool,
+    recent_changes: RecentChanges,
+    /// The views that [`Self::idle`] has returned since the last barrier.
+    announced: BTreeSet<RelationId>,
 }
 
 impl Dataflow {
@@ -158,7 +161,8 @@ impl Dataflow {
             joining_time: Duration::ZERO,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
-            hurried: false,
+            recent_changes: RecentChanges::default(),
+            announced: BTreeSet::new(),
             host,
         };
         RelationId::BUILT_IN.into_iter().for_each(|table| dataflow.create_arrangements(table));
@@ -200,6 +204,8 @@ impl Dataflow {
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.map(|(_, changed)| changed.rows()).sum();
 
+        let change_counts = RecentChanges::count(&demands, &changes);
+
         let writes_took = began.elapsed();
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
@@ -208,6 +214,7 @@ impl Dataflow {
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
+        self.recent_changes.note(barrier, self.scheduler.lags.now(), change_counts);
         delivered.append(&mut self.state, barrier.epoch, self.exchange.workers).await?;
         if barrier.commit {
             self.keep_histories(barrier);
@@ -215,7 +222,7 @@ impl Dataflow {
             self.host.broadcasts.cache.trim(self.host.tuning.broadcast_bytes());
         }
 
-        self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
+        self.views.values_mut().for_each(|view| view.attach(&self.state, &self.scheduler.lags, &self.partitions));
         self.keep_backlogs(barrier.epoch);
         let held_bytes = self.state.unflushed_bytes() + self.state.unmerged_bytes();
         let allowed_bytes = Holder::Unflushed.allowance(self.host.memory_bytes as usize, memory::available());
@@ -227,7 +234,7 @@ impl Dataflow {
             None
         };
 
-        self.hurried = false;
+        self.announced.clear();
         self.take_finished()?;
         self.note_backlogs();
         self.note_awaited_shadows(barrier.allowance.is_overloaded);
@@ -253,20 +260,21 @@ impl Dataflow {
             shed = barrier.shed.len(),
             stages = ?Vec::from_iter(stages),
             view_times = ?report.view_times,
+            upkeep = ?Vec::from_iter(report.builds.iter().filter_map(|build| build.upkeep)),
             "ran an epoch"
         );
         Ok(Sealed { report, outcomes, upload })
     }
 
-    /// Keeps backfills going between epochs. Returns when a barrier now would move a backfill on, at most once for
-    /// each epoch; or with an error that ends the generation. It is safe to cancel.
-    pub async fn idle(&mut self) -> Result<()> {
+    /// Keeps backfills going between epochs. Returns the views whose stages a barrier would now end here, each at most once for
+    /// each epoch; or an error that ends the generation. It is safe to cancel.
+    pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
         loop {
             self.scheduler.launch(&mut self.views, &self.state);
             self.ship(None);
-            if !self.hurried && self.wants_barrier() {
-                self.hurried = true;
-                return Ok(());
+            if let views @ [_, ..] = &self.ending_stages()[..] {
+                self.announced.extend(views);
+                return Ok(views.to_vec());
             }
             tokio::select! {
                 biased;
@@ -276,9 +284,11 @@ impl Dataflow {
         }
     }
 
-    /// Whether a barrier now would bring the end of a stage nearer.
-    fn wants_barrier(&self) -> bool {
-        self.views.iter().any(|(&id, view)| self.scheduler.ends_stage(id, view, &self.state))
+    /// What [`Self::idle`] has yet to return. For a view that trails the leader sends a barrier at once, so nothing need follow that.
+    fn ending_stages(&self) -> Vec<RelationId> {
+        let is_barrier_due = self.announced.iter().any(|id| self.views[id].overrun().is_some());
+        let unannounced = self.views.iter().filter(|(id, _)| !is_barrier_due && !self.announced.contains(id));
+        unannounced.filter(|(id, view)| self.scheduler.ends_stage(**id, view, &self.state)).map(|it| *it.0).collect()
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -439,7 +449,11 @@ impl Dataflow {
 
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
-        let builds = Vec::from_iter(self.views.iter_mut().filter_map(|(&id, view)| view.report(id, &self.state, lags)));
+        let builds = self.views.iter_mut().filter_map(|(&id, view)| view.report(id, &self.state, lags));
+        let mut builds = Vec::from_iter(builds);
+        for part in builds.iter_mut().filter(|part| part.stage_done && part.overrun.is_none()) {
+            part.upkeep = self.upkeep(part.view, &self.views[&part.view]);
+        }
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,

@@ -133,6 +133,9 @@ impl Scheduler {
     /// Starts as many steps as it may, between two epochs.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
+            build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, self.lags.ripe());
+        }
         // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
         // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
         let goes_on = |build: &Build| {
@@ -307,11 +310,11 @@ impl Scheduler {
 
     /// Whether a barrier now would bring the end of a view's stage nearer.
     pub fn ends_stage(&self, id: RelationId, view: &View, state: &State) -> bool {
-        let Some(build) = view.build.as_ref().filter(|build| !build.was_done && !view.is_storing()) else {
+        if view.build.as_ref().is_none_or(|build| build.was_done) || view.is_storing() {
             return false;
-        };
+        }
         let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
-        view.has_stepped_through(state, due) && (!build.is_scanned() || state.has_absorbed(id, self.lags.ripe()))
+        view.has_stepped_through(state, due) && !view.must_absorb(id, state, &self.lags)
     }
 
     /// Twice as many as threads, as none is started during an epoch.
@@ -403,12 +406,14 @@ impl Scheduler {
         Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
 
-    /// Whether a view is unfinished, and neither paused, hopeless nor far behind.
+    /// Whether a view is unfinished, and neither paused, hopeless, [absorbing](Build::is_absorbing) nor far behind.
     fn may_scan(&self, view: &View, state: &State) -> bool {
         let is_overdue = |(flow, backfill): (&Arc<Flow>, &Backfill)| {
             backfill.epoch_ahead().is_some_and(|it| it < flow.needed_epoch(state, self.lags.overdue()))
         };
-        view.build.as_ref().is_some_and(|build| !build.limiter.is_paused() && build.hopeless.is_none())
+        view.build
+            .as_ref()
+            .is_some_and(|build| !build.limiter.is_paused() && build.hopeless.is_none() && !build.is_absorbing)
             && !view.backfills().any(is_overdue)
     }
 
@@ -544,6 +549,7 @@ impl Running {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,
                 };
+                backfill.times.iter_mut().for_each(|times| times.add(stepped.time, self.is_scan));
                 backfill.finish(self.ticket, stepped);
             }
         }

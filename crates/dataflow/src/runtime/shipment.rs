@@ -147,7 +147,9 @@ impl Dataflow {
             let limit =
                 if build.shipments[0].reached.has_scanned { Tuning::frame_bytes } else { Tuning::catch_up_frame_bytes };
             let max_bytes = limit(&tuning, workers);
-            if added.iter().any(|(&to, bytes)| sent_bytes[to] > 0 && sent_bytes[to] + bytes > max_bytes) {
+            // The next stage scans what has come by the end of this epoch, and would have to catch up on the rest.
+            let may_wait = build.next_stage.is_none() || !build.shipments[0].reached.has_scanned;
+            if may_wait && added.iter().any(|(&to, bytes)| sent_bytes[to] > 0 && sent_bytes[to] + bytes > max_bytes) {
                 continue;
             }
             added.into_iter().for_each(|(to, bytes)| sent_bytes[to] += bytes);

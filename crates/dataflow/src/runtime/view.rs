@@ -41,6 +41,12 @@ pub(crate) struct View {
 #[derive(Default)]
 pub(crate) struct Build {
     pub stage: u32,
+    /// The stage that begins when the running epoch ends, if one does. That epoch may yet deliver the present one's output.
+    pub next_stage: Option<u32>,
+    /// Whether the present stage's scans wait until what this worker has received is quick to read.
+    pub is_absorbing: bool,
+    /// When its first stage was attached, by the barriers' clock.
+    pub began_at: Option<Duration>,
     /// Those of the attached flows, by the flows' indices.
     pub backfills: BTreeMap<usize, Backfill>,
     pub limiter: RateLimiter,
@@ -128,8 +134,8 @@ pub(crate) struct Reached {
 }
 
 impl Build {
-    pub fn new(limiter: RateLimiter, placement: Placement) -> Self {
-        Self { limiter, placement, ..Self::default() }
+    pub fn new(stage: u32, limiter: RateLimiter, placement: Placement) -> Self {
+        Self { stage, limiter, placement, ..Self::default() }
     }
 
     /// Counts the output of a shipment as emitted.
@@ -210,11 +216,15 @@ impl View {
         build.backfills.keys().for_each(|&flow| _ = build.rents.entry(flow).or_default());
     }
 
-    /// Attaches the flows of the present stage, at the end of `epoch`.
-    pub fn attach(&mut self, state: &State, epoch: Epoch, partitions: &[Partition]) {
+    /// Attaches the flows of the present stage, at the end of an epoch.
+    pub fn attach(&mut self, state: &State, lags: &Lags, partitions: &[Partition]) {
         let Some(build) = &mut self.build else { return };
+        build.began_at.get_or_insert(lags.now());
+        if let Some(stage) = build.next_stage.take() {
+            (build.stage, build.is_absorbing) = (stage, true);
+        }
         for (index, flow) in self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
-            let attach = || Backfill::attach(&state.trace(flow.inputs[0]), epoch, partitions);
+            let attach = || Backfill::attach(&state.trace(flow.inputs[0]), lags.sealed(), partitions);
             build.backfills.entry(index).or_insert_with(attach);
         }
     }
@@ -244,6 +254,11 @@ impl View {
     /// Whether the present stage is its last.
     pub fn is_at_last_stage(&self) -> bool {
         self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
+    }
+
+    /// Whether it is built, but what this worker has received is not yet quick enough for epochs to read.
+    pub fn must_absorb(&self, id: RelationId, state: &State, lags: &Lags) -> bool {
+        self.is_built() && !state.has_absorbed(id, lags.ripe())
     }
 
     /// Whether any of its shipments is still being stored.
@@ -320,7 +335,7 @@ impl View {
         let must_be_close = self.is_built() && !self.build.as_ref()?.was_caught_up;
         let due = if must_be_close { lags.settled() } else { lags.stale() };
         let is_behind = !self.has_seen(state, due.max(self.build.as_ref()?.stopped_in));
-        self.build.as_mut()?.was_done = is_scanned && !is_behind && state.has_absorbed(view, lags.ripe());
+        self.build.as_mut()?.was_done = is_scanned && !is_behind && !self.must_absorb(view, state, lags);
         let build = self.build.as_ref()?;
         let (stages, overrun, hopeless) = (self.stages(), build.overrun, build.hopeless.clone());
         let (stage, stage_done) = (build.stage, build.was_done);

@@ -63,6 +63,8 @@ pub struct Cluster {
     rejoining: Vec<RelationId>,
     /// The truncations that new views get, as far as they can have them.
     pub truncations: Vec<index::Truncation>,
+    /// Whether a stage may begin at any moment of the one before.
+    pub cuts_stages_short: bool,
     /// The views that the next barrier sheds.
     pub shed: Vec<RelationId>,
     writes: Vec<(usize, Write)>,
@@ -117,6 +119,7 @@ impl Cluster {
             rejoining: Vec::new(),
             shed: Vec::new(),
             truncations: Vec::new(),
+            cuts_stages_short: false,
             history: BTreeMap::new(),
             writes: Vec::new(),
             uploading: None,
@@ -419,7 +422,7 @@ impl Cluster {
         // Sometimes the next barrier comes at once, while steps are still running.
         if self.rng.random() {
             let idle = self.workers.iter_mut().map(|worker| tokio::time::timeout(BARRIER_INTERVAL, worker.idle()));
-            join_all(idle).await.into_iter().flatten().for_each(Result::unwrap);
+            join_all(idle).await.into_iter().flatten().for_each(|views| _ = views.unwrap());
         }
         sealed.into_iter().flat_map(|sealed| sealed.outcomes).collect()
     }
@@ -449,6 +452,8 @@ impl Cluster {
                     view,
                     if stage + 1 < stages { next } else { ViewState::Ready { rows_scanned } },
                 ));
+            } else if stage + 1 < stages && self.cuts_stages_short && self.rng.random_bool(0.2) {
+                self.define(Definition::SetState(view, ViewState::Backfilling { stage: stage + 1 }));
             }
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use seamline_control::message::{Need, Progress, Start};
+use seamline_control::message::{Progress, Start};
 use seamline_core::catalog::Definition;
 use seamline_core::{Barrier, Catalog, Epoch, RelationId, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
@@ -187,9 +187,8 @@ impl WorkerAssignment {
             let barrier = tokio::select! {
                 biased;
                 Some(barrier) = barriers.recv() => barrier,
-                idle = dataflow.idle() => {
-                    idle?;
-                    self.leader.report(Progress::Needs(Need::Barrier, last.next()));
+                views = dataflow.idle() => {
+                    self.leader.report(Progress::StagesEnd(last, views?));
                     continue;
                 }
             };
