@@ -1,10 +1,5 @@
 # One rule for slow workers
 
-**This was built and is not in use.** It is in the history, as the commits from `1e295aa9` to `634c9227`, and what follows describes those. The reading of pauses wins where one machine is really slow, and two stories of the simulation
-had to allow more time. In `seamline bench --scenario disturbed --disturbance half-speed`, on a machine whose disk five other benchmarks shared, views were 65, 11 and 50 s stale with it, and 13, 75 and 10 s without: too noisy to decide.
-The second table also shows that no rule can act while views are shed first, so overload has to be redesigned before this. Among those commits, `2b489be1` stands alone: the loss of two neighbours moves only their orphans.
-No tester has tried it yet.
-
 **Problem.** Four detectors took partitions from slow workers: [weights](stragglers.md), and [readings](fail-slow.md) of pauses, uploads and links. Each acted before any view was late.
 On [120 machines](day-on-120.md) sound workers were left out 17 times, and each eviction chilled caches and lost a bulk shuffle. As 120 processes, the worker that took the `CREATE`s was left out for its pauses.
 

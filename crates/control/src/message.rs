@@ -58,8 +58,12 @@ pub enum ToLeader {
     Suspicions(Vec<Suspicion>),
     /// The answer to a [`FromLeader::Probe`]: how long that took to pass, or why it has failed.
     Probed(Probe, Result<Duration, String>),
-    /// A measure of its speed.
-    Reading(Reading),
+    /// The processor time that its process has lately got, as a share of what its tasks have asked for.
+    Speed(f64),
+    /// The large frames that it has received from each peer since it last said so.
+    Received(BTreeMap<Incarnation, Transfer>),
+    /// The age of an upload that a commit waits for, which is overdue though none has failed; and the bytes of all uploads in flight.
+    OverdueUpload(Duration, u64),
     /// A link between it and this process has fallen silent.
     Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
@@ -76,27 +80,6 @@ pub enum ToLeader {
     Warmed(Ticket, Warmth),
     /// It would take seconds to fetch what it lacks of the partitions of a [`FromLeader::SecondHome`].
     SecondHomeIsCold,
-}
-
-/// What a worker has measured of its own speed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Reading {
-    /// The share of the time for which its process has lately not run at all.
-    Pauses {
-        /// In the best of the last few periods.
-        least: f64,
-        /// In the worst.
-        most: f64,
-    },
-    /// An upload that a commit waits for is overdue, though none has failed.
-    Upload {
-        /// How long it has taken so far.
-        age: Duration,
-        /// The size of all uploads in flight, which share its path.
-        bytes: u64,
-    },
-    /// The large frames that it has received from each peer since the last such reading.
-    Received(BTreeMap<Incarnation, Transfer>),
 }
 
 /// Bytes that have crossed a link.
@@ -121,7 +104,7 @@ impl AddAssign for Transfer {
     }
 }
 
-/// A worker's requests to the store from one commit's upload to the next.
+/// A worker's requests to the store from one commit's upload to the next, but for those of background work.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StoreWait {
     /// The time in which any was in flight.
