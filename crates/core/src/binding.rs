@@ -188,6 +188,8 @@ pub struct Binding {
     needs: Vec<(Arc<Actor>, Need)>,
     /// Whether it inserts rows for a client that may not replace any.
     only_adds: bool,
+    /// See [`Self::to_backfill`].
+    awaits_backfill: bool,
 }
 
 impl Binding {
@@ -207,6 +209,7 @@ impl Binding {
         self.premises.extend(other.premises);
         self.client = self.client.take().or(other.client);
         self.only_adds |= other.only_adds;
+        self.awaits_backfill |= other.awaits_backfill;
         for need in other.needs {
             if let Err(place) = self.needs.binary_search(&need) {
                 self.needs.insert(place, need);
@@ -232,6 +235,16 @@ impl Binding {
     /// Whether it has [that premise](Self::to_free_keys).
     pub fn only_adds(&self) -> bool {
         self.only_adds
+    }
+
+    /// The premise that the client of a command which creates a view will wait for its backfill. An early answer is of no use to it.
+    pub fn to_backfill() -> Self {
+        Self { awaits_backfill: true, ..Self::default() }
+    }
+
+    /// Whether it has [that premise](Self::to_backfill).
+    pub fn awaits_backfill(&self) -> bool {
+        self.awaits_backfill
     }
 
     /// What a client's insertions into a table take beyond `INSERT`. Inserting a key replaces its row, so that is `UPDATE` if

@@ -28,6 +28,8 @@ const REST: u32 = 2;
 /// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
 /// a row, and nothing can run until the last of them.
 const REST_CREDIT: Duration = Duration::from_millis(250);
+/// Commits are slow if each takes one part in this many of the time between them.
+const SLOW_COMMIT_PART: u32 = 4;
 
 /// A barrier that is due.
 pub(crate) struct DueBarrier {
@@ -169,6 +171,11 @@ impl Cadence {
     /// Asks for an epoch that neither commits nor takes data. A commit that is due goes first, and none can follow it until it is published.
     pub(crate) fn reserve_epoch(&mut self) {
         self.wants_reserved = true;
+    }
+
+    /// Whether commits take so much of the time that one more would hold up the next, which is due within a few times its length.
+    pub(crate) fn are_commits_slow(&self) -> bool {
+        !self.held && SLOW_COMMIT_PART * self.upload_took >= self.interval()
     }
 
     pub(crate) fn force_commit(&mut self) {

@@ -414,6 +414,7 @@ impl LiveGeneration {
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let is_staging = matches!(command.inner(), Command::Stage(_));
+        let awaits_backfill = command.binding().awaits_backfill();
         let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel_for(&command.binding(), &self.catalog, view)
@@ -429,6 +430,13 @@ impl LiveGeneration {
             }
             outcome
         });
+        // The commit that has the view ready would wait for one that only has it defined.
+        if awaits_backfill
+            && self.cadence.are_commits_slow()
+            && outcome.as_ref().is_ok_and(|it| !it.relations.is_empty())
+        {
+            return self.uncommitted.answers.push((asker, outcome));
+        }
         self.answer_at_commit(asker, outcome);
     }
 

@@ -125,6 +125,43 @@ fn cheap_views_are_all_readable_after_one_trial_and_do_not_wait_for_an_older_one
     assert_eq!(readable(run(&mut story, 3, 39)).len(), 39);
 }
 
+/// Steady changes, and builds that show this many milliseconds of upkeep.
+fn show_upkeep<const MILLISECONDS: u64>(_: &Barrier, report: &mut EpochReport) {
+    (report.row_count, report.cost, report.steady_cost) = (1, 1.0, 1.0);
+    report.builds.iter_mut().for_each(|it| it.upkeep = Some(Duration::from_millis(MILLISECONDS)));
+}
+
+/// Returns that data epoch.
+fn finish_just_after_a_data_epoch(story: &mut Story) -> Epoch {
+    let count = story.finish_stages("a", 1).wait(250).data_epochs.len();
+    while story.wait(1).data_epochs.len() == count {}
+    let last = Epoch(story.data_epochs[count]);
+    story.finish_stages("a", 2).report("a", Progress::StagesEnd(last, vec![V]));
+    last
+}
+
+#[test]
+fn views_enter_without_a_data_epoch_for_as_long_as_their_builds_show_that_they_fit() {
+    // The room is 0.8 - 0.11 of two seconds.
+    for (symptoms, count) in
+        [(show_upkeep::<10> as fn(&_, &mut _), 40), (show_upkeep::<500>, 2), (show_upkeep::<1500>, 0)]
+    {
+        let mut story = forty(0);
+        let last = finish_just_after_a_data_epoch(story.symptoms(symptoms));
+        assert_eq!((readable(&story).len(), story.data_epochs.last()), (count, Some(&last.0)));
+        assert_eq!(readable(run(&mut story, 3, 40)).len(), 40);
+    }
+}
+
+#[test]
+fn a_view_with_a_fixed_cost_has_its_second_trial_as_soon_as_that_fits() {
+    let mut story = forty(0);
+    story.costs.insert(V, 150);
+    finish_just_after_a_data_epoch(&mut story);
+    assert_eq!(readable(story.wait(250)).len(), 39);
+    assert_eq!(readable(story.wait(1000)).len(), 40);
+}
+
 #[test]
 fn a_recovery_neither_lets_in_nor_refuses_a_view_that_does_not_fit_and_the_end_of_the_load_lets_it_in() {
     let mut story = forty(0);

@@ -1,3 +1,5 @@
+use seamline_core::binding::Binding;
+
 use super::*;
 
 /// The table `t` has id 2, and the view `v` over it, which is backfilling, has id 3.
@@ -16,6 +18,37 @@ fn a_stage_ends_when_all_workers_have_finished_it_and_a_queued_view_starts_when_
     story.finish_stages("b", 1).wait(250).expect("10; 11 v:stage1");
     story.finish_stages("b", 2).wait(250);
     story.expect("12; 13! v:ready w:stage0; 14 w:stage1; 15 w:ready; committed 13; 16!; committed 16");
+}
+
+#[test]
+fn one_barrier_ends_a_stage_and_starts_the_next_once_all_workers_have_come_to_its_end() {
+    let (mut story, ends) = (backfilling(true), |epoch| Progress::StagesEnd(Epoch(epoch), vec![RelationId(3)]));
+    story.report("a", ends(7)).expect("").report("b", ends(6)).expect("");
+    story.finish_stages("a", 1).finish_stages("b", 1).report("b", ends(7)).expect("8 v:stage1");
+    // A timed barrier ends the stage for one worker, and only the other is then awaited.
+    story.finish_stages("a", 2).wait(250).expect("9");
+    story.finish_stages("b", 2).report("b", ends(9)).expect("10; 11! v:ready; committed 11");
+}
+
+#[test]
+fn a_worker_may_come_to_the_end_of_a_stage_before_the_others_have_run_the_epoch() {
+    let (mut story, ends) = (backfilling(true), || Progress::StagesEnd(Epoch(8), vec![RelationId(3)]));
+    story.stall(RAN).wait(250).report("a", ends()).report("b", ends()).expect("8");
+    story.resume().expect("9 v:stage1");
+}
+
+#[test]
+fn a_client_that_waits_for_its_view_costs_no_commit_of_its_own_where_commits_are_slow() {
+    for (milliseconds, awaits, is_committed) in [(400, true, false), (400, false, true), (10, true, true)] {
+        let mut story = Story::running(true);
+        story.stall(UPLOADS).create("t", None).wait(milliseconds).resume().skip();
+        let view = View::new(Default::default(), Plan::Scan { relation: RelationId(2), columns: Vec::new() });
+        let (relation, binding) = (Relation::new("v".into(), Vec::new(), Kind::View(view)), Binding::to_backfill());
+        let command = Command::Create { relation, if_not_exists: false };
+        story.command(if awaits { command.bound(binding) } else { command });
+        assert_eq!(story.trace.contains(&"ok".into()), is_committed, "{:?}", story.trace);
+        assert!(story.wait(1000).trace.contains(&"ok".into()));
+    }
 }
 
 #[test]

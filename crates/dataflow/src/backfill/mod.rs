@@ -98,10 +98,15 @@ pub(crate) struct StepTimes {
     pub longest_scan: Duration,
     /// Of the steps that only caught up.
     pub catch_ups: Duration,
+    /// Of those among them that had changes to the small side of a broadcast join, with how many partitions they took.
+    pub rescans: (Duration, usize),
 }
 
 impl StepTimes {
-    pub fn add(&mut self, time: Duration, is_scan: bool) {
+    pub fn add(&mut self, &Stepped { time, ref reached, .. }: &Stepped, is_scan: bool, is_rescan: bool) {
+        if is_rescan {
+            self.rescans = (self.rescans.0 + time, self.rescans.1 + reached.len());
+        }
         match is_scan {
             true => (self.scans, self.longest_scan) = (self.scans + time, self.longest_scan.max(time)),
             false => self.catch_ups += time,

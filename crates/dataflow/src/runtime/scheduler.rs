@@ -78,6 +78,8 @@ struct Running {
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     is_scan: bool,
+    /// See [`Step::is_rescan`].
+    is_rescan: bool,
     is_split: bool,
     /// Its view's place among the urgent ones, if it was started as such.
     rank: Option<usize>,
@@ -429,11 +431,12 @@ impl Scheduler {
             unscanned().next()?;
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
-            // Large steps add up more rows before they send them. So there are no more than it takes to fill the slots.
             let (step_rows, batch_rows) =
                 (self.host.tuning.step_rows.min(input.rows_in(max_bytes)), self.host.tuning.batch_rows);
-            let max_rows =
-                (all_rows as usize / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
+            let max_rows = (all_rows as usize / self.step_count(flow, &input))
+                .max(batch_rows.div_ceil(4))
+                .min(step_rows)
+                .min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
@@ -455,6 +458,26 @@ impl Scheduler {
                 is_split: false,
             })
         })
+    }
+
+    /// Into how many steps a scan is cut, unless they would be too large. Large steps add up more rows before they send them, so
+    /// there are no more than it takes to fill the slots, with this worker's share of the scanners'.
+    fn step_count(&self, flow: &Flow, input: &Trace) -> usize {
+        let scanners = self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner));
+        let remote: usize = scanners.map(|scanner| (2 * scanner.threads).div_ceil(self.others.len() + 1)).sum();
+        let adds_up = flow
+            .sinks
+            .iter()
+            .flat_map(|sink| &sink.transforms)
+            .any(|it| matches!(it, crate::output::Transform::Measure(..) | crate::output::Transform::Truncate(_)));
+        if remote == 0
+            && adds_up
+            && input.bytes_in_bucket() <= self.host.memory_bytes / 2
+            && std::env::var("ONE").is_ok()
+        {
+            return self.host.threads;
+        }
+        (2 * self.host.threads).max((2 * self.host.threads + remote).min(MAX_CONCURRENT_STEPS))
     }
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
@@ -520,10 +543,24 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
+        let is_rescan = step.is_rescan();
         let (scanner, rank, is_companion, began, result) = (None, None, false, self.lags.now(), pending().boxed());
         (
             step,
-            Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, rank, is_companion, began, result },
+            Running {
+                view: id,
+                flow,
+                ticket,
+                scanner,
+                reserved,
+                is_scan,
+                is_rescan,
+                is_split,
+                rank,
+                is_companion,
+                began,
+                result,
+            },
         )
     }
 }
@@ -551,7 +588,7 @@ impl Running {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,
                 };
-                backfill.times.iter_mut().for_each(|times| times.add(stepped.time, self.is_scan));
+                backfill.times.iter_mut().for_each(|times| times.add(&stepped, self.is_scan, self.is_rescan));
                 backfill.finish(self.ticket, stepped);
             }
         }

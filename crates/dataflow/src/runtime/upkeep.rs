@@ -2,7 +2,7 @@
 //!
 //! A flow that treats each row by itself takes as long for a change as it took to scan a row. Any other may, at worst, retract
 //! all its output and compute it again: one change to the small side of a broadcast join can do that, or one to a window's only
-//! partition. So it is taken to cost two scans in every data epoch. For example, with 1% of a table changed in each:
+//! partition. So it is taken to cost two scans in every data epoch; or two rescans, if the build has timed any. For example, with 1% of a table changed in each:
 //!
 //! ```text
 //!   [bids] --filter, sum--> [totals] --Reduce--> [rows]
@@ -92,19 +92,33 @@ impl Dataflow {
             let times = backfill.times?;
             catch_up_time += times.catch_ups;
             let churn_of = |(place, &input): (usize, &ArrangementId)| match input.relation == id {
-                true if self.state.trace(input).layout().is_replicated() => own.get(&input).map(|_| Churn::REPLACED),
                 true => own.get(&input).copied(),
                 false => self.churn(input.relation, if place == 0 { backfill.rows_scanned() } else { u64::MAX }),
             };
-            let Some(mut churn) = flow.inputs.iter().enumerate().filter_map(churn_of).reduce(Churn::and) else {
+            let (replicated, partitioned): (Vec<_>, Vec<_>) = flow
+                .inputs
+                .iter()
+                .enumerate()
+                .partition(|(_, input)| self.state.trace(**input).layout().is_replicated());
+            let [replicated, partitioned] =
+                [replicated, partitioned].map(|inputs| inputs.into_iter().filter_map(churn_of).reduce(Churn::and));
+            if replicated.or(partitioned).is_none() {
                 continue;
-            };
+            }
+            let mut churn = partitioned.unwrap_or_default();
             if !matches!(flow.operator, Operator::Pass(_) | Operator::Pipeline(_)) {
                 churn = churn.and(Churn::REPLACED);
             }
             // One large key is scanned by one thread, and updated by one.
             let scan = times.scans.div_f64(threads).max(times.longest_scan).as_secs_f64();
             seconds += scan * churn.turnover + churn.changes * SECONDS_PER_CHANGE / threads;
+            if replicated.is_some() && churn.turnover < Churn::REPLACED.turnover {
+                let (time, count) = times.rescans;
+                let rescan =
+                    (count > 0).then(|| time.as_secs_f64() / threads * self.partitions.len() as f64 / count as f64);
+                seconds += rescan.map_or(scan, |it| it.min(scan)) * Churn::REPLACED.turnover;
+                churn = churn.and(Churn::REPLACED);
+            }
             for sink in &flow.sinks {
                 own.entry(sink.target.id).and_modify(|it| *it = it.and(churn)).or_insert(churn);
             }
@@ -117,6 +131,9 @@ impl Dataflow {
 
     /// That of another `relation`, of which a flow has met `max_rows` at most. Without any, its turnover is infinite.
     fn churn(&self, relation: RelationId, max_rows: u64) -> Option<Churn> {
+        // The rows of a view say nothing of those of its tables.
+        let is_view = self.catalog.get(relation).is_some_and(|it| it.view().is_some() && it.index().is_none());
+        let max_rows = if is_view { u64::MAX } else { max_rows };
         let of_one = |id: RelationId| match self.catalog.get(id).map(|it| (it.view(), it.index())) {
             Some((None, _)) => self.recent_changes.of(id).map(|changes| {
                 let rows = self.state.trace(rows_of(id)).net_rows().min(max_rows);
@@ -128,10 +145,6 @@ impl Dataflow {
             Some((_, Some(_))) => None,
             _ => (id != RelationId::UNIT).then_some(Churn::REPLACED),
         };
-        match self.catalog.get(relation).filter(|it| it.index().is_none()).and_then(|it| it.view()) {
-            // The rows of a view say nothing of those of its tables.
-            Some(_) if max_rows < u64::MAX => self.churn(relation, u64::MAX),
-            _ => self.catalog.with_all_upstream(relation).into_iter().filter_map(of_one).reduce(Churn::and),
-        }
+        self.catalog.with_all_upstream(relation).into_iter().filter_map(of_one).reduce(Churn::and)
     }
 }

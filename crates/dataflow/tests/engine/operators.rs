@@ -114,9 +114,19 @@ fn trees_of_all_operators() {
     for_seeds(100, |seed| random_history(seed, &SHAPES, 2));
 }
 
+#[test]
+fn a_stage_may_begin_before_the_last_has_ended() {
+    for_seeds(100, |seed| history(seed, &SHAPES, 2, true));
+}
+
 async fn random_history(seed: u64, shapes: &[Shape], depth: u32) {
+    history(seed, shapes, depth, false).await
+}
+
+async fn history(seed: u64, shapes: &[Shape], depth: u32, cuts_stages_short: bool) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start(seed, rng.random_range(1..4), rng.random_range(1..8)).await;
+    cluster.cuts_stages_short = cuts_stages_short;
     // The second key is neither one column nor the leading ones.
     let tables = [cluster.create_table(3, &[0]), cluster.create_table(3, &[2, 1])];
     cluster.commit().await;

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_core::binding::Binding;
 use seamline_core::catalog::{Kind, Noun, Relation, ViewState};
 use seamline_core::cluster::{Command, Snapshot, ViewStatus};
 use seamline_core::{Error, RelationId, Result, SqlState};
@@ -28,6 +29,7 @@ impl Session {
         self.apply_settings(relation);
         let (noun, bare_name) = (relation.noun(), relation.name.clone());
         let name = format!("{noun} \"{bare_name}\"");
+        let command = if self.settings.background_ddl() { command } else { command.bound(Binding::to_backfill()) };
         // Until this returns there is no id to drop, so an interrupt ends it only if commits stall.
         let created = self.command(command, &interrupt.delayed_by(CANCEL_TIMEOUT)).await?;
         let Some(&view) = created.first() else {

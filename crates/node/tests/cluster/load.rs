@@ -250,6 +250,22 @@ async fn at_half_of_capacity_a_view_that_fits_is_ready_once_the_spare_time_has_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cheap_view_waits_for_no_data_epoch() {
+    let cluster = Loaded::start(&[3; 10]).await;
+    let worker = &cluster.workers[0];
+    worker.commit_after(worker.snapshot().await.unwrap().epoch()).await;
+    let rows = rows_at(&*worker.snapshot().await.unwrap()).await.len();
+    let view = cluster.create(TABLE, 0).await;
+    loop {
+        let snapshot = worker.snapshot().await.unwrap();
+        if snapshot.catalog().get(view).unwrap().is_ready() {
+            break assert_eq!(rows_of(&*snapshot, view).await.len(), rows);
+        }
+        worker.commit_after(snapshot.epoch()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_more_views_than_fit_some_are_refused_and_no_ready_one_is_late() {
     for (standing, percent) in [(1, 12), (4, 25)] {
         let mut cluster = Loaded::start(&vec![5; standing]).await;
