@@ -142,9 +142,9 @@ fn finish_just_after_a_data_epoch(story: &mut Story) -> Epoch {
 
 #[test]
 fn views_enter_without_a_data_epoch_for_as_long_as_their_builds_show_that_they_fit() {
-    // The room is 0.8 - 0.11 of two seconds.
+    // The room is a little under 0.8 of two seconds.
     for (symptoms, count) in
-        [(show_upkeep::<10> as fn(&_, &mut _), 40), (show_upkeep::<500>, 2), (show_upkeep::<1500>, 0)]
+        [(show_upkeep::<10> as fn(&_, &mut _), 40), (show_upkeep::<600>, 2), (show_upkeep::<1700>, 0)]
     {
         let mut story = forty(0);
         let last = finish_just_after_a_data_epoch(story.symptoms(symptoms));

@@ -33,7 +33,7 @@ use crate::scalar::{Scalar, truth};
 
 /// The greatest limit of a top-N that is truncated.
 const MAX_LIMIT: u64 = 1000;
-/// About how many steps each thread cuts its share of a scan into. Each step keeps a reserve of every group.
+/// Into how many steps each thread cuts its share of a scan at most, unless that is large. Each step keeps a reserve of every group.
 const STEPS_PER_THREAD: f64 = 2.0;
 /// A step ends once it holds one part in this many of the memory.
 const STEP_MEMORY_SHARE: u64 = 64;

@@ -51,9 +51,10 @@ impl Dataflow {
     pub(super) fn note_awaited_shadows(&mut self, is_overloaded: bool) {
         for (id, relation, _) in self.catalog.shadows() {
             let is_awaited = |of: &_| is_overloaded || self.views.get(of).is_some_and(|view| view.overrun().is_some());
-            let relieves = relation.view().and_then(|view| view.relieves()).filter(is_awaited);
+            let outgrown = relation.view().and_then(|view| view.relieves());
+            let relieves = outgrown.filter(is_awaited);
             if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
-                build.relieves = relieves;
+                (build.relieves, build.is_unawaited) = (relieves, outgrown != relieves);
             }
         }
     }

@@ -30,6 +30,7 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
+use crate::output::Transform;
 use crate::request::{Remote, start_shared_scan, start_step};
 use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
@@ -224,6 +225,7 @@ impl Scheduler {
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     ///
     /// New views follow, oldest first too, while any is losing ground. By equal turns among more of them than fit, none would ever catch up.
+    /// But a shadow that nobody waits for only takes turns beside them, however old it is.
     fn urgent(
         &self,
         views: &Views,
@@ -231,7 +233,11 @@ impl Scheduler {
         state: &State,
     ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| self.urgent_place(views, *id).is_some();
-        let needs_room = move |id: &RelationId| views[id].overrun().is_none_or(|cause| cause == Overrun::Overload);
+        let is_awaited = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| !build.is_unawaited);
+        let are_any_awaited = unfinished.iter().any(is_awaited);
+        let needs_room = move |id: &RelationId| {
+            views[id].overrun().is_none_or(|cause| cause == Overrun::Overload) && (is_awaited(id) || !are_any_awaited)
+        };
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
         // Steps of a lower rank keep none out, as the executor has them wait. A new view that would wait so takes a turn instead.
         let has_slot = move |&(rank, _): &(usize, _)| {
@@ -460,24 +466,19 @@ impl Scheduler {
         })
     }
 
-    /// Into how many steps a scan is cut, unless they would be too large. Large steps add up more rows before they send them, so
-    /// there are no more than it takes to fill the slots, with this worker's share of the scanners'.
+    /// Into how many steps a scan is cut, unless they would be too large: enough to fill the slots, with this worker's share of the
+    /// scanners'. Each step of an aggregate ships all the groups that it has met. So that has only one for each thread, unless
+    /// they will wait for the disk.
     fn step_count(&self, flow: &Flow, input: &Trace) -> usize {
         let scanners = self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner));
         let remote: usize = scanners.map(|scanner| (2 * scanner.threads).div_ceil(self.others.len() + 1)).sum();
-        let adds_up = flow
-            .sinks
-            .iter()
-            .flat_map(|sink| &sink.transforms)
-            .any(|it| matches!(it, crate::output::Transform::Measure(..) | crate::output::Transform::Truncate(_)));
-        if remote == 0
-            && adds_up
-            && input.bytes_in_bucket() <= self.host.memory_bytes / 2
-            && std::env::var("ONE").is_ok()
-        {
-            return self.host.threads;
+        let is_grouping = |transform: &Transform| matches!(transform, Transform::Measure(..) | Transform::Truncate(_));
+        let is_aggregate = flow.sinks.iter().all(|sink| sink.transforms.iter().any(is_grouping));
+        let own = 2 * self.host.threads;
+        match remote == 0 && is_aggregate && input.bytes_in_bucket() <= self.host.memory_bytes / 2 {
+            true => self.host.threads,
+            false => (own + remote).min(MAX_CONCURRENT_STEPS).max(own),
         }
-        (2 * self.host.threads).max((2 * self.host.threads + remote).min(MAX_CONCURRENT_STEPS))
     }
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.

@@ -81,6 +81,8 @@ pub(crate) struct Build {
     pub has_had_capacity: bool,
     /// If it is the shadow of an outgrown view, and that trails or the cluster is overloaded: that view.
     pub relieves: Option<RelationId>,
+    /// Whether it is such a shadow, and neither holds.
+    pub is_unawaited: bool,
     /// If it trails, what its steps have paid since the last epoch, by the flows' indices.
     pub rents: BTreeMap<usize, Rent>,
 }

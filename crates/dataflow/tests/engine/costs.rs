@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
-use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Reach, SortKey};
+use seamline_core::{PeerAddress, RelationId, Scanner};
 use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -134,5 +134,34 @@ fn a_read_of_one_key_of_a_view_asks_only_one_worker() {
             let rows = cluster.read(view, Selection { pins, ..Selection::default() }).await.unwrap();
             assert_eq!((rows, cluster.network.calls.load(Ordering::Relaxed)), (vec![vec![Some(key), Some(4)]], 1));
         }
+    });
+}
+
+/// How many steps of a new view two workers of two threads send elsewhere: all of them, or else to a scanner of so many threads.
+async fn steps_sent(seed: u64, is_aggregate: bool, scanner_threads: Option<usize>) -> u64 {
+    let mut cluster = Cluster::start(seed, 2, 400).await;
+    (cluster.tuning.step_rows, cluster.tuning.batch_rows, cluster.tuning.batch_bytes) = (10_000, 100, 1 << 20);
+    cluster.restart(2).await;
+    let table = cluster.create_table(2, &[0]);
+    cluster.put(table, (0..2_000).map(|key| (vec![Some(key), Some(key % 3)], false)).collect());
+    cluster.commit().await;
+    let address = PeerAddress { host_port: "0".into(), ..PeerAddress::default() };
+    cluster.allowance.scanners.extend(scanner_threads.map(|threads| Scanner { name: "s".into(), address, threads }));
+    let (aggregates, has_small_groups) = (vec![Aggregate::CountRows], false);
+    let counts = Plan::Aggregate { input: scan(table), keys: vec![1], aggregates, has_small_groups };
+    let placement = if scanner_threads.is_some() { Placement::Owner } else { Placement::Other };
+    let before = cluster.network.calls.load(Ordering::Relaxed);
+    cluster.create_view(if is_aggregate { counts } else { *scan(table) }, None, placement);
+    cluster.epoch().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.network.calls.load(Ordering::Relaxed) - before
+}
+
+#[test]
+fn a_scan_has_a_step_for_each_slot_of_the_owners_and_the_scanners_or_for_each_thread_if_it_is_an_aggregates() {
+    for_seeds(3, |seed| async move {
+        assert_eq!(steps_sent(seed, false, None).await, 8);
+        assert_eq!(steps_sent(seed, true, None).await, 4);
+        assert_eq!(steps_sent(seed, true, Some(6)).await, 12);
     });
 }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use seamline_core::access::{AccessChange, Named, RoleName};
-use seamline_core::catalog::{Kind, Relation, VIEW_CPU_LIMIT, View, ViewState};
+use seamline_core::catalog::{Cause, Kind, Relation, Shadow, VIEW_CPU_LIMIT, View, ViewState};
 use seamline_core::cluster::{Cluster, Command, StreamBatch, ViewStatus};
 use seamline_core::plan::Plan;
 use seamline_core::user::{User, UserChange, UserOptions};
@@ -57,6 +57,13 @@ fn surge_at(due: Instant) -> u32 {
 fn put(table: RelationId, first: u32, count: u32) -> Put {
     let values = Int64Array::from_iter_values((first..first + count).map(i64::from));
     Put::new(table, ipc::batch_of(vec![Arc::new(values)], count as usize))
+}
+
+/// A view with as many rows as a table, that takes so many `milliseconds` for each batch.
+fn slow_copy(relation: RelationId, milliseconds: u32) -> View {
+    let plan = Plan::Project(Plan::Scan { relation, columns: vec![0] }.into(), vec![Op::Slow(milliseconds).of(&[0])]);
+    let plan = Plan::Project(plan.into(), vec![Op::Phase.of(&[0])]);
+    View { refuses_seeds: true, ..View::new(Default::default(), plan) }
 }
 
 struct Loaded {
@@ -127,12 +134,9 @@ impl Loaded {
         id
     }
 
-    /// Creates a view with as many rows as a table, that takes so many `milliseconds` for each batch.
+    /// Creates a [`slow_copy`].
     async fn create(&self, relation: RelationId, milliseconds: u32) -> RelationId {
-        let plan =
-            Plan::Project(Plan::Scan { relation, columns: vec![0] }.into(), vec![Op::Slow(milliseconds).of(&[0])]);
-        let plan = Plan::Project(plan.into(), vec![Op::Phase.of(&[0])]);
-        self.define(Kind::View(View { refuses_seeds: true, ..View::new(Default::default(), plan) })).await
+        self.define(Kind::View(slow_copy(relation, milliseconds))).await
     }
 
     /// Gives these `views` to a new role, whose limit is so many `cores`.
@@ -457,6 +461,19 @@ async fn a_cheap_view_does_not_wait_for_a_costly_one() {
     cluster.create(TABLE, 1).await;
     let views = cluster.watch(5, |view| view.id == costly || is_whole(view)).await;
     assert!(views.iter().all(|view| is_whole(view) == (view.id != costly)), "{}", describe(&views));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shadow_that_cannot_keep_up_starves_no_new_view() {
+    let mut cluster = Loaded::start(&[5; 10]).await;
+    let snapshot = cluster.workers[0].snapshot().await.unwrap();
+    let (of, old) = snapshot.catalog().iter().find(|(_, it)| it.view().is_some()).unwrap();
+    let relation = old.shadowed_by(Shadow { of, cause: Cause::Outgrown }, slow_copy(TABLE, 80));
+    cluster.workers[0].command(Command::Create { relation, if_not_exists: false }).await.unwrap();
+    cluster.watch(20, |_| false).await;
+    cluster.create(TABLE, 4).await;
+    // With half of the spare time, it gains on 32 s of rows within 8 s.
+    cluster.assert_whole_within(15).await;
 }
 
 #[tokio::test(start_paused = true)]
