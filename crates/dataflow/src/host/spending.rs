@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,9 +48,9 @@ impl std::ops::AddAssign for FlowWork {
     }
 }
 
-/// Each view's account, since this worker started. Clones share them.
+/// Each view's account since this worker started, and the rows that all flows have read in epochs. Clones share them.
 #[derive(Clone, Default)]
-pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>);
+pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>, Arc<AtomicU64>);
 
 struct ViewSpending {
     /// As of `at`.
@@ -65,6 +66,11 @@ impl Spending {
     pub fn read(&self) -> BTreeMap<RelationId, Spent> {
         let now = Instant::now();
         self.0.lock().iter().map(|(&view, it)| (view, aged(it.spent, now - it.at))).collect()
+    }
+
+    /// The rows that all flows have read in epochs.
+    pub fn flow_rows(&self) -> u64 {
+        self.1.load(Relaxed)
     }
 
     /// All the processor time that a view has taken.
@@ -87,11 +93,18 @@ impl Spending {
         self.0.lock().get(&view).map(|account| account.usual).unwrap_or_default()
     }
 
+    /// Notes what a view has done in an epoch. One with few changes says little of the next, and so only halves what is usual.
     pub(crate) fn set_usual(&self, view: RelationId, rows: u64, time: Duration) {
-        self.update(view, Duration::ZERO, |account| account.usual = Work { rows, time, bytes: 0 });
+        self.update(view, Duration::ZERO, |ViewSpending { usual, .. }| {
+            *usual = match rows < usual.rows / 2 {
+                true => Work { rows: usual.rows / 2, time: time.max(usual.time / 2), bytes: 0 },
+                false => Work { rows, time, bytes: 0 },
+            }
+        });
     }
 
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
+        self.1.fetch_add(work.maintenance.rows, Relaxed);
         let time = work.backfill.time + work.maintenance.time;
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
     }
