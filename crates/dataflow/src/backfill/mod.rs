@@ -44,11 +44,11 @@ mod limits;
 mod positions;
 pub(crate) mod shared_scan;
 pub(crate) mod step;
+mod times;
 mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use seamline_core::{Epoch, Partition};
 use seamline_store::{Key, Trace};
@@ -60,6 +60,7 @@ pub(crate) use self::limits::ENOUGH_TIME;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
 use self::step::Stepped;
+pub(crate) use self::times::{CatchUp, StepTimes};
 use crate::exchange::Piece;
 
 /// Partitions that are at one epoch, with no other of this worker's between them; or one that is in a chunked catch-up.
@@ -90,29 +91,6 @@ fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
 
 /// Names a step.
 pub(crate) type Ticket = u64;
-
-/// The processor time of one flow's steps.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct StepTimes {
-    pub scans: Duration,
-    pub longest_scan: Duration,
-    /// Of the steps that only caught up.
-    pub catch_ups: Duration,
-    /// Of those among them that had changes to the small side of a broadcast join, with how many partitions they took.
-    pub rescans: (Duration, usize),
-}
-
-impl StepTimes {
-    pub fn add(&mut self, &Stepped { time, ref reached, .. }: &Stepped, is_scan: bool, is_rescan: bool) {
-        if is_rescan {
-            self.rescans = (self.rescans.0 + time, self.rescans.1 + reached.len());
-        }
-        match is_scan {
-            true => (self.scans, self.longest_scan) = (self.scans + time, self.longest_scan.max(time)),
-            false => self.catch_ups += time,
-        }
-    }
-}
 
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {

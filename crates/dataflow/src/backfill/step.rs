@@ -165,15 +165,6 @@ impl Step {
         }
     }
 
-    /// Whether it only catches up partitions that are wholly covered, each on some change to a replicated input.
-    pub fn is_rescan(&self) -> bool {
-        let is_rescanned = |leg: &Leg| {
-            leg.backlogs[1..].iter().any(|changes| changes.layout().is_replicated() && !changes.is_blank())
-                && leg.uncovered.iter().all(|(_, range)| range.is_empty())
-        };
-        self.max_rows == 0 && self.legs.iter().all(is_rescanned)
-    }
-
     /// Brings what it is to scan into the disk cache.
     pub(super) async fn prefetch_input(&self, host: &Host) -> Result<()> {
         self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await

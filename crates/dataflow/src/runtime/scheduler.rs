@@ -25,7 +25,7 @@ use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, Re
 use seamline_store::{Class, Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, ENOUGH_TIME, Lags, STALE, Ticket};
+use crate::backfill::{Backfill, CatchUp, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -79,8 +79,7 @@ struct Running {
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     is_scan: bool,
-    /// See [`Step::is_rescan`].
-    is_rescan: bool,
+    catch_up: Option<CatchUp>,
     is_split: bool,
     /// Its view's place among the urgent ones, if it was started as such.
     rank: Option<usize>,
@@ -544,7 +543,7 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
-        let is_rescan = step.is_rescan();
+        let catch_up = CatchUp::of(&step);
         let (scanner, rank, is_companion, began, result) = (None, None, false, self.lags.now(), pending().boxed());
         (
             step,
@@ -555,7 +554,7 @@ impl Scheduler {
                 scanner,
                 reserved,
                 is_scan,
-                is_rescan,
+                catch_up,
                 is_split,
                 rank,
                 is_companion,
@@ -589,7 +588,11 @@ impl Running {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,
                 };
-                backfill.times.iter_mut().for_each(|times| times.add(&stepped, self.is_scan, self.is_rescan));
+                match (&mut backfill.times, self.catch_up) {
+                    (Some(times), Some(catch_up)) => times.add_catch_up(catch_up, &stepped),
+                    (Some(times), None) if self.is_scan => times.add_scan(stepped.time),
+                    _ => {}
+                }
                 backfill.finish(self.ticket, stepped);
             }
         }

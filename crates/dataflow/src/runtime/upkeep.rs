@@ -1,16 +1,17 @@
 //! How long a new view may take in a data epoch, by what its build has taken. The leader admits it without a trial if that fits.
 //!
-//! A flow that treats each row by itself takes as long for a change as it took to scan a row. Any other may, at worst, retract
-//! all its output and compute it again: one change to the small side of a broadcast join can do that, or one to a window's only
-//! partition. So it is taken to cost two scans in every data epoch; or two rescans, if the build has timed any. For example, with 1% of a table changed in each:
+//! A flow's scan has met the latest changes' rows among all others. So a flow that treats each row by itself takes no longer for those
+//! changes than for its scan, unless they outnumber the rows. Any other flow may, at worst, retract all its output and compute it
+//! again: one change to the small side of a broadcast join can do that, or one to a window's only partition. That is two scans.
+//!
+//! Those bounds fit only for a short build. A longer one has had to catch up on real changes, and the flows that read tables are
+//! judged by that instead. For example:
 //!
 //! ```text
 //!   [bids] --filter, sum--> [totals] --Reduce--> [rows]
-//!           scanned in 4 s           scanned in 0.1 s         4 s × 1% + 0.1 s × 2 = 0.24 s
+//!           scanned in 4 s           scanned in 0.1 s
+//!           caught up in 0.05 s                               0.05 s × 2 + 0.1 s × 2 = 0.3 s
 //! ```
-//!
-//! New rows may cost more than stored ones, as when a filter passes only the latest. A long build shows that in its catch-ups.
-//! After a short one, only the view's [budget](crate::host::budget) stands in the way.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use seamline_store::ArrangementId;
 
 use super::Dataflow;
 use super::view::View;
+use crate::backfill::StepTimes;
 use crate::graph::rows_of;
 use crate::host::quota::Demand;
 use crate::operator::Operator;
@@ -27,6 +29,8 @@ use crate::write::ByTable;
 
 /// The time whose changes one data epoch may have to take.
 const PERIOD: Duration = EPOCH_DEADLINE;
+/// How many times as long as its catch-ups a flow is taken to need. They are a small sample.
+const MARGIN: f64 = 2.0;
 /// The seconds that a change costs a flow beyond a scanned row: for its lookup, and for flushing and merging what it yields.
 const SECONDS_PER_CHANGE: f64 = 1e-6;
 
@@ -69,64 +73,52 @@ impl RecentChanges {
 struct Churn {
     /// The changes to the tables that it comes from.
     changes: f64,
-    /// Its own changes, as a share of its rows.
+    /// Its own changes, as a multiple of its rows.
     turnover: f64,
+    /// Whether it is the output of a flow, so that `changes` may be far from its own.
+    is_derived: bool,
 }
 
 impl Churn {
-    /// That of an arrangement all of whose rows may be replaced.
-    const REPLACED: Self = Self { changes: 0.0, turnover: 2.0 };
+    /// That of a flow's output, all of whose rows may be replaced.
+    const REPLACED: Self = Self { changes: 0.0, turnover: 2.0, is_derived: true };
 
     fn and(self, other: Self) -> Self {
-        Self { changes: self.changes + other.changes, turnover: self.turnover.max(other.turnover) }
+        let (changes, turnover) = (self.changes + other.changes, self.turnover.max(other.turnover));
+        Self { changes, turnover, is_derived: self.is_derived || other.is_derived }
     }
 }
 
 impl Dataflow {
     /// See [`seamline_core::BuildProgress::upkeep`].
     pub(super) fn upkeep(&self, id: RelationId, view: &View) -> Option<Duration> {
-        let build = view.build.as_ref().filter(|_| view.is_built() && self.recent_changes.is_complete())?;
-        let (mut own, threads) = (BTreeMap::<ArrangementId, Churn>::new(), self.host.threads as f64);
-        let (mut seconds, mut catch_up_time) = (0.0, Duration::ZERO);
+        if !view.is_built() || !self.recent_changes.is_complete() {
+            return None;
+        }
+        let (mut own, mut seconds) = (BTreeMap::<ArrangementId, Churn>::new(), 0.0);
         for (flow, backfill) in view.backfills() {
-            let times = backfill.times?;
-            catch_up_time += times.catch_ups;
             let churn_of = |(place, &input): (usize, &ArrangementId)| match input.relation == id {
                 true => own.get(&input).copied(),
                 false => self.churn(input.relation, if place == 0 { backfill.rows_scanned() } else { u64::MAX }),
             };
-            let (replicated, partitioned): (Vec<_>, Vec<_>) = flow
-                .inputs
-                .iter()
-                .enumerate()
-                .partition(|(_, input)| self.state.trace(**input).layout().is_replicated());
-            let [replicated, partitioned] =
-                [replicated, partitioned].map(|inputs| inputs.into_iter().filter_map(churn_of).reduce(Churn::and));
+            let [replicated, partitioned] = [true, false].map(|is_replicated| {
+                let is_alike =
+                    |it: &(_, &ArrangementId)| self.state.trace(*it.1).layout().is_replicated() == is_replicated;
+                flow.inputs.iter().enumerate().filter(is_alike).filter_map(churn_of).reduce(Churn::and)
+            });
             if replicated.or(partitioned).is_none() {
                 continue;
             }
-            let mut churn = partitioned.unwrap_or_default();
-            if !matches!(flow.operator, Operator::Pass(_) | Operator::Pipeline(_)) {
-                churn = churn.and(Churn::REPLACED);
-            }
-            // One large key is scanned by one thread, and updated by one.
-            let scan = times.scans.div_f64(threads).max(times.longest_scan).as_secs_f64();
-            seconds += scan * churn.turnover + churn.changes * SECONDS_PER_CHANGE / threads;
-            if replicated.is_some() && churn.turnover < Churn::REPLACED.turnover {
-                let (time, count) = times.rescans;
-                let rescan =
-                    (count > 0).then(|| time.as_secs_f64() / threads * self.partitions.len() as f64 / count as f64);
-                seconds += rescan.map_or(scan, |it| it.min(scan)) * Churn::REPLACED.turnover;
-                churn = churn.and(Churn::REPLACED);
-            }
+            let (input, rescans) = (partitioned.unwrap_or_default(), replicated.is_some());
+            let is_row_by_row = !rescans && matches!(flow.operator, Operator::Pass(_) | Operator::Pipeline(_));
+            let scans = input.turnover.max(if is_row_by_row { 1.0 } else { Churn::REPLACED.turnover });
+            seconds += flow_seconds(backfill.times?, (input, rescans), scans, self.host.threads as f64);
+            let output = Churn { turnover: scans, is_derived: true, ..input };
             for sink in &flow.sinks {
-                own.entry(sink.target.id).and_modify(|it| *it = it.and(churn)).or_insert(churn);
+                own.entry(sink.target.id).and_modify(|it| *it = it.and(output)).or_insert(output);
             }
         }
-        // On average, a row was covered for half of the build.
-        let exposure = (self.scheduler.lags.now().saturating_sub(build.began_at?) / 2).max(PERIOD / 2);
-        let measured = catch_up_time.as_secs_f64() / threads * PERIOD.div_duration_f64(exposure);
-        Duration::try_from_secs_f64(seconds).ok().map(|bound| bound.max(Duration::from_secs_f64(measured)))
+        Duration::try_from_secs_f64(seconds).ok()
     }
 
     /// That of another `relation`, of which a flow has met `max_rows` at most. Without any, its turnover is infinite.
@@ -136,15 +128,54 @@ impl Dataflow {
         let max_rows = if is_view { u64::MAX } else { max_rows };
         let of_one = |id: RelationId| match self.catalog.get(id).map(|it| (it.view(), it.index())) {
             Some((None, _)) => self.recent_changes.of(id).map(|changes| {
-                let rows = self.state.trace(rows_of(id)).net_rows().min(max_rows);
-                Churn {
-                    changes: changes as f64,
-                    turnover: if changes > 0 { changes as f64 / rows as f64 } else { 0.0 },
-                }
+                let (changes, rows) = (changes as f64, self.state.trace(rows_of(id)).net_rows().min(max_rows));
+                Churn { changes, turnover: if changes > 0.0 { changes / rows as f64 } else { 0.0 }, is_derived: false }
             }),
             Some((_, Some(_))) => None,
             _ => (id != RelationId::UNIT).then_some(Churn::REPLACED),
         };
         self.catalog.with_all_upstream(relation).into_iter().filter_map(of_one).reduce(Churn::and)
+    }
+}
+
+/// How long a flow may take in a data epoch, on so many `threads`. Its partitioned inputs have the churn `input`, it `rescans` if a
+/// replicated one changes, and it takes so many `scans` at most. That may be infinitely many, and the result is then not finite.
+fn flow_seconds(times: StepTimes, (input, rescans): (Churn, bool), scans: f64, threads: f64) -> f64 {
+    // One large key is scanned by one thread, and updated by one.
+    let mut seconds = scans * times.scans.div_f64(threads).max(times.longest_scan).as_secs_f64();
+    let sample = if rescans { times.rescans } else { times.catch_ups };
+    if sample.share > 0.0 && seconds.is_finite() {
+        let once = sample.time.as_secs_f64() / sample.share / threads;
+        if !input.is_derived && (sample.changes > 0.0 || input.changes == 0.0) {
+            let growth = input.changes * sample.share / sample.changes.max(f64::MIN_POSITIVE);
+            seconds = seconds.min(MARGIN * once * growth.max(1.0));
+        }
+        seconds = seconds.max(once);
+    }
+    seconds + input.changes * SECONDS_PER_CHANGE / threads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_catch_up_on_a_tables_changes_brings_a_flow_below_the_time_of_its_scan() {
+        let mut times = StepTimes::default();
+        (0..16).for_each(|_| times.add_scan(Duration::from_millis(500)));
+        let table = Churn { changes: 20_000.0, turnover: 0.001, is_derived: false };
+        let milliseconds = |times, input, rescans| (flow_seconds(times, (input, rescans), 1.0, 2.0) * 1e3).round();
+        assert_eq!(milliseconds(times, table, false), 4010.0);
+
+        // Half of the partitions, with half of a period's changes.
+        (times.catch_ups.time, times.catch_ups.share, times.catch_ups.changes) =
+            (Duration::from_millis(50), 0.5, 5_000.0);
+        assert_eq!(milliseconds(times, table, false), 210.0);
+        assert_eq!(milliseconds(times, table, true), 4010.0);
+        assert_eq!(milliseconds(times, Churn { is_derived: true, ..table }, false), 4010.0);
+
+        times.catch_ups.time = Duration::from_secs(5);
+        assert_eq!(milliseconds(times, table, false), 5010.0);
+        assert!(!flow_seconds(StepTimes::default(), (table, false), f64::INFINITY, 2.0).is_finite());
     }
 }

@@ -45,8 +45,6 @@ pub(crate) struct Build {
     pub next_stage: Option<u32>,
     /// Whether the present stage's scans wait until what this worker has received is quick to read.
     pub is_absorbing: bool,
-    /// When its first stage was attached, by the barriers' clock.
-    pub began_at: Option<Duration>,
     /// Those of the attached flows, by the flows' indices.
     pub backfills: BTreeMap<usize, Backfill>,
     pub limiter: RateLimiter,
@@ -221,7 +219,6 @@ impl View {
     /// Attaches the flows of the present stage, at the end of an epoch.
     pub fn attach(&mut self, state: &State, lags: &Lags, partitions: &[Partition]) {
         let Some(build) = &mut self.build else { return };
-        build.began_at.get_or_insert(lags.now());
         if let Some(stage) = build.next_stage.take() {
             (build.stage, build.is_absorbing) = (stage, true);
         }
@@ -322,7 +319,8 @@ impl View {
             })
         });
         let outputs: Vec<_> = last_steps.buffer_unordered(2 * host.threads).try_collect().await?;
-        Ok(outputs.into_iter().collect())
+        // A round that has nothing to carry may not be needed.
+        Ok(outputs.into_iter().filter(|output| !matches!(output, Ok((_, pieces)) if pieces.is_empty())).collect())
     }
 
     /// The backfills that scan users' tables and views.
