@@ -25,7 +25,7 @@ pub use self::alter::ColumnChange;
 pub use self::cpu_limits::{VIEW_CPU_LIMIT, parse_cpu_limit};
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
-pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
+pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
