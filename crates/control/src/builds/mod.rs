@@ -268,7 +268,8 @@ impl Builds {
                 None => !is_ready,
                 Some(Obstacle::Upstream | Obstacle::Uploads | Obstacle::Faults) => true,
                 Some(Obstacle::NoRoom | Obstacle::Behind) => {
-                    is_behind && (self.last_scan.is_some_and(competes) || build.headway.holds_its_ground())
+                    // A steady backlog shows that a view doesn't lack room, unless a trial has shown that it does.
+                    is_behind && (self.last_scan.is_some_and(competes) || build.headway.holds_its_ground() && !was_shed)
                         || is_paused && self.load.is_full()
                         || conditions.is_recovering
                         || self.load.is_catching_up()

@@ -172,6 +172,17 @@ fn a_recovery_neither_lets_in_nor_refuses_a_view_that_does_not_fit_and_the_end_o
 }
 
 #[test]
+fn a_steady_backlog_does_not_put_off_the_refusal_of_a_view_that_has_failed_a_trial() {
+    let mut story = forty(0);
+    story.costs.insert(V, 1700);
+    run(&mut story, 5, 39).symptoms(|_, report| {
+        fall_behind(report);
+        report.builds.iter_mut().for_each(|it| (it.waiting_rows, it.input_rows) = (10, 1000));
+    });
+    assert_eq!(committed_state(run(&mut story, 55, 39)), "failed");
+}
+
+#[test]
 fn a_recovery_does_not_put_off_the_refusal_of_a_view_that_does_not_fit() {
     let mut story = forty(0);
     story.costs.insert(V, 1700);
