@@ -19,7 +19,7 @@ On [real machines with 900 views](where-the-time-goes.md), a trial alone took 0.
 | change | what it gains |
 | --- | --- |
 | One barrier ends a stage and starts the next, once all workers have come to its end (`control/builds/stage_ends`) | A small view on 8 workers takes 4 epochs where it took 8, and 11 all-worker rounds where it took 17. |
-| A view enters without a trial if its build bounds its upkeep (`dataflow/runtime/upkeep`) | TRIALS |
+| A view enters without a trial if its build bounds its upkeep (`dataflow/runtime/upkeep`) | None of TPC-H's 22 views had a trial, where each had one. That run was of a debug build, and all were exact. Their bounds were 0.03 to 0.8 s. |
 | A second trial comes as soon as a fixed cost would fit twice | In a story about the leader, a view of 150 ms is readable within 1.25 s, where its second trial alone came after 2 s. |
 | A `CREATE` that waits asks for no commit of its own where commits are slow | One commit of two. Not timed, as local commits are quick. |
 | An aggregate's scan has one step for each thread, not two | Each step ships all its groups. Seven views of `peers/run payments` took 7.65 core-seconds where they took 8.08, and the five that only aggregate 9 to 22% less. One run each, without load. |
@@ -48,6 +48,13 @@ A worker that has received too many layers now holds back only its own scans of 
 
 The bound assumes that the stream goes on as it has for the last two seconds, which a trial assumes too. It also assumes that a change costs a flow at most 1 µs more than a scanned row. That is about what flushing and merging
 one row takes, and it is all that admission knows of merges. It is too little for a lookup that reads the disk, but the state of a build of under a second is still in memory. A large relation that is only probed may not be.
+
+## What the tests found
+
+With the changed timing, one of sixteen views that don't all fit was neither ready nor refused after five minutes. It had failed a trial, and was then excused whenever it was behind, as its backlog didn't grow.
+A steady backlog now excuses only a view that has failed none.
+
+The simulation's seed 5640141, behind a tiny cache, passes with these changes. None of them is aimed at its cause, so that is taken for another history, and not for a fix.
 
 ## Why views that store much were left alone
 
