@@ -21,7 +21,7 @@ On [real machines with 900 views](where-the-time-goes.md), a trial alone took 0.
 | One barrier ends a stage and starts the next, once all workers have come to its end (`control/builds/stage_ends`) | A small view on 8 workers takes 4 epochs where it took 8, and 11 all-worker rounds where it took 17. |
 | A view enters without a trial if its build bounds its upkeep (`dataflow/runtime/upkeep`) | None of TPC-H's 22 views had a trial, where each had one. That run was of a debug build, and all were exact. Their bounds were 0.03 to 0.8 s. |
 | A second trial comes as soon as a fixed cost would fit twice | In a story about the leader, a view of 150 ms is readable within 1.25 s, where its second trial alone came after 2 s. |
-| A `CREATE` that waits asks for no commit of its own where commits are slow | One commit of two. Not timed, as local commits are quick. |
+| A `CREATE` that waits asks for no commit of its own where commits are slow | One commit of two. With `--slow-store` and all these changes, a small view's median was 0.98 and 0.89 s, against 1.09 and 1.05 (debug builds, twelve views in each run). It still waits for the commit in flight. |
 | An aggregate's scan has one step for each thread, not two | Each step ships all its groups. Seven views of `peers/run payments` took 7.65 core-seconds where they took 8.08, and the five that only aggregate 9 to 22% less. One run each, without load. |
 | A scan is cut by the threads of backfill-only workers too | A scan that fitted into the owner's slots had left the rest of theirs idle. Not timed. |
 | A shadow that nobody waits for only takes turns beside new views | One that lost ground had gone strictly first, as the oldest. |
