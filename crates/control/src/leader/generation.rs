@@ -20,6 +20,7 @@ use seamline_core::{
     SqlState, Trailing, Trial, Upload, WorkerIndex,
 };
 
+use crate::builds::stage_ends::StageEnds;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
 use crate::leader::cadence::{Cadence, DueBarrier, STUCK_AFTER};
@@ -127,6 +128,7 @@ pub(crate) struct LiveGeneration {
     rejoining: Vec<RelationId>,
     /// The views whose backfills the running epoch starts.
     starting: Vec<RelationId>,
+    stage_ends: StageEnds,
     /// The views that the next barrier sheds.
     shed: Vec<RelationId>,
     /// That of the next data epoch.
@@ -189,6 +191,7 @@ impl LiveGeneration {
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
             starting: Vec::new(),
+            stage_ends: StageEnds::default(),
             shed: Vec::new(),
             trial: Trial::default(),
             unsound: BTreeSet::new(),
@@ -415,6 +418,7 @@ impl LiveGeneration {
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let is_lasting = matches!(command.inner(), Command::StageLoad(_));
         let is_staging = is_lasting || matches!(command.inner(), Command::Stage(_));
+        let awaits_backfill = command.binding().awaits_backfill();
         let decision = match *command.inner() {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel_for(&command.binding(), &self.catalog, view)
@@ -431,6 +435,13 @@ impl LiveGeneration {
             }
             outcome
         });
+        // The commit that has the view ready would wait for one that only has it defined.
+        if awaits_backfill
+            && self.cadence.are_commits_slow()
+            && outcome.as_ref().is_ok_and(|it| !it.relations.is_empty())
+        {
+            return self.uncommitted.answers.push((asker, outcome));
+        }
         self.answer_at_commit(asker, outcome);
     }
 
@@ -546,6 +557,24 @@ impl LiveGeneration {
         self.cadence.ask(need, epoch);
     }
 
+    /// Takes a worker's [`StagesEnd`](crate::message::Progress::StagesEnd). One that a barrier has overtaken is of no use.
+    pub(crate) fn stages_end(&mut self, epoch: Epoch, views: &[RelationId]) {
+        if epoch.next() == self.next_epoch() {
+            self.stage_ends.arrive(views);
+            self.end_stages();
+        }
+    }
+
+    fn end_stages(&mut self) {
+        if let Some(next_stages) = self.stage_ends.take_due() {
+            self.ask(Need::Barrier, self.next_epoch());
+            // Other definitions may have changed those views since the workers spoke.
+            if self.definitions.is_empty() {
+                self.define(next_stages);
+            }
+        }
+    }
+
     pub(crate) fn ran(
         &mut self,
         now: Duration,
@@ -592,6 +621,8 @@ impl LiveGeneration {
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
         self.advance_views(now, data_epoch, &reports, builds);
+        self.stage_ends.observe(&reports);
+        self.end_stages();
     }
 
     /// Decides what follows for the views from all `reports` of an epoch. No other is running, so they are current.
@@ -839,6 +870,7 @@ impl LiveGeneration {
             Definition::SetState(view, ViewState::Backfilling { stage: 0 }) => Some(view),
             _ => None,
         }));
+        self.stage_ends = StageEnds::default();
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
         let barrier = Barrier {

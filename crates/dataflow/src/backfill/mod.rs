@@ -44,6 +44,7 @@ mod limits;
 mod positions;
 pub(crate) mod shared_scan;
 pub(crate) mod step;
+mod times;
 mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +60,7 @@ pub(crate) use self::limits::ENOUGH_TIME;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
 use self::step::Stepped;
+pub(crate) use self::times::{CatchUp, StepTimes};
 use crate::exchange::Piece;
 
 /// Partitions that are at one epoch, with no other of this worker's between them; or one that is in a chunked catch-up.
@@ -110,6 +112,8 @@ pub(crate) struct Backfill {
     pub scans_alone: bool,
     /// The partitions whose last scan ran on another worker, with its name.
     pub scanners: BTreeMap<Partition, String>,
+    /// Those of all its steps, unless it has resumed, and so doesn't know them all.
+    pub times: Option<StepTimes>,
 }
 
 impl Backfill {
@@ -121,7 +125,7 @@ impl Backfill {
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
             (partition, Progress { uncovered: start..end, epoch, chunked_catch_up: None, rows_scanned: 0 })
         });
-        Self::resume(input, ScanPositions::new(progress))
+        Self { times: Some(StepTimes::default()), ..Self::resume(input, ScanPositions::new(progress)) }
     }
 
     /// Goes on from positions that are committed, or that cover everything.
@@ -140,6 +144,7 @@ impl Backfill {
             rows_that_fit,
             scans_alone: false,
             scanners,
+            times: None,
         }
     }
 

@@ -25,11 +25,12 @@ use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, Re
 use seamline_store::{Class, Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, ENOUGH_TIME, Lags, STALE, Ticket};
+use crate::backfill::{Backfill, CatchUp, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
+use crate::output::Transform;
 use crate::request::{Remote, start_shared_scan, start_step};
 use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
@@ -78,6 +79,7 @@ struct Running {
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     is_scan: bool,
+    catch_up: Option<CatchUp>,
     is_split: bool,
     /// Its view's place among the urgent ones, if it was started as such.
     rank: Option<usize>,
@@ -133,6 +135,9 @@ impl Scheduler {
     /// Starts as many steps as it may, between two epochs.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
+            build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, self.lags.ripe());
+        }
         // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
         // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
         let goes_on = |build: &Build| {
@@ -219,6 +224,7 @@ impl Scheduler {
     /// They leave a quarter of the slots to the turns. One that has had [`URGENT_TIME`] is a runaway, and takes turns only.
     ///
     /// New views follow, oldest first too, while any is losing ground. By equal turns among more of them than fit, none would ever catch up.
+    /// But a shadow that nobody waits for only takes turns beside them, however old it is.
     fn urgent(
         &self,
         views: &Views,
@@ -226,7 +232,11 @@ impl Scheduler {
         state: &State,
     ) -> impl Iterator<Item = (usize, RelationId)> {
         let is_urgent = move |id: &RelationId| self.urgent_place(views, *id).is_some();
-        let needs_room = move |id: &RelationId| views[id].overrun().is_none_or(|cause| cause == Overrun::Overload);
+        let is_awaited = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| !build.is_unawaited);
+        let are_any_awaited = unfinished.iter().any(is_awaited);
+        let needs_room = move |id: &RelationId| {
+            views[id].overrun().is_none_or(|cause| cause == Overrun::Overload) && (is_awaited(id) || !are_any_awaited)
+        };
         let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
         // Steps of a lower rank keep none out, as the executor has them wait. A new view that would wait so takes a turn instead.
         let has_slot = move |&(rank, _): &(usize, _)| {
@@ -309,11 +319,11 @@ impl Scheduler {
 
     /// Whether a barrier now would bring the end of a view's stage nearer.
     pub fn ends_stage(&self, id: RelationId, view: &View, state: &State) -> bool {
-        let Some(build) = view.build.as_ref().filter(|build| !build.was_done && !view.is_storing()) else {
+        if view.build.as_ref().is_none_or(|build| build.was_done) || view.is_storing() {
             return false;
-        };
+        }
         let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
-        view.has_stepped_through(state, due) && (!build.is_scanned() || state.has_absorbed(id, self.lags.ripe()))
+        view.has_stepped_through(state, due) && !view.must_absorb(id, state, &self.lags)
     }
 
     /// Twice as many as threads, as none is started during an epoch.
@@ -405,12 +415,14 @@ impl Scheduler {
         Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
 
-    /// Whether a view is unfinished, and neither paused, hopeless nor far behind.
+    /// Whether a view is unfinished, and neither paused, hopeless, [absorbing](Build::is_absorbing) nor far behind.
     fn may_scan(&self, view: &View, state: &State) -> bool {
         let is_overdue = |(flow, backfill): (&Arc<Flow>, &Backfill)| {
             backfill.epoch_ahead().is_some_and(|it| it < flow.needed_epoch(state, self.lags.overdue()))
         };
-        view.build.as_ref().is_some_and(|build| !build.limiter.is_paused() && build.hopeless.is_none())
+        view.build
+            .as_ref()
+            .is_some_and(|build| !build.limiter.is_paused() && build.hopeless.is_none() && !build.is_absorbing)
             && !view.backfills().any(is_overdue)
     }
 
@@ -424,11 +436,12 @@ impl Scheduler {
             unscanned().next()?;
             let input = state.trace(flow.inputs[0]);
             let all_rows = input.stored_rows();
-            // Large steps add up more rows before they send them. So there are no more than it takes to fill the slots.
             let (step_rows, batch_rows) =
                 (self.host.tuning.step_rows.min(input.rows_in(max_bytes)), self.host.tuning.batch_rows);
-            let max_rows =
-                (all_rows as usize / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
+            let max_rows = (all_rows as usize / self.step_count(flow, &input))
+                .max(batch_rows.div_ceil(4))
+                .min(step_rows)
+                .min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
@@ -450,6 +463,21 @@ impl Scheduler {
                 is_split: false,
             })
         })
+    }
+
+    /// Into how many steps a scan is cut, unless they would be too large: enough to fill the slots, with this worker's share of the
+    /// scanners'. Each step of an aggregate ships all the groups that it has met. So that has only one for each thread, unless
+    /// they will wait for the disk.
+    fn step_count(&self, flow: &Flow, input: &Trace) -> usize {
+        let scanners = self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner));
+        let remote: usize = scanners.map(|scanner| (2 * scanner.threads).div_ceil(self.others.len() + 1)).sum();
+        let is_grouping = |transform: &Transform| matches!(transform, Transform::Measure(..) | Transform::Truncate(_));
+        let is_aggregate = flow.sinks.iter().all(|sink| sink.transforms.iter().any(is_grouping));
+        let own = 2 * self.host.threads;
+        match remote == 0 && is_aggregate && input.bytes_in_bucket() <= self.host.memory_bytes / 2 {
+            true => self.host.threads,
+            false => (own + remote).min(MAX_CONCURRENT_STEPS).max(own),
+        }
     }
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
@@ -515,10 +543,24 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
+        let catch_up = CatchUp::of(&step);
         let (scanner, rank, is_companion, began, result) = (None, None, false, self.lags.now(), pending().boxed());
         (
             step,
-            Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, rank, is_companion, began, result },
+            Running {
+                view: id,
+                flow,
+                ticket,
+                scanner,
+                reserved,
+                is_scan,
+                catch_up,
+                is_split,
+                rank,
+                is_companion,
+                began,
+                result,
+            },
         )
     }
 }
@@ -546,6 +588,11 @@ impl Running {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,
                 };
+                match (&mut backfill.times, self.catch_up) {
+                    (Some(times), Some(catch_up)) => times.add_catch_up(catch_up, &stepped),
+                    (Some(times), None) if self.is_scan => times.add_scan(stepped.time),
+                    _ => {}
+                }
                 backfill.finish(self.ticket, stepped);
             }
         }
