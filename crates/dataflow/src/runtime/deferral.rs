@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use seamline_core::{Barrier, Catalog, Epoch, RelationId};
-use seamline_store::{ArrangementId, Block, State, Trace};
+use seamline_store::{ArrangementId, Block, State, Tally, Trace};
 
 use super::view::View;
 use crate::graph::{Failure, pending_of};
@@ -78,10 +78,9 @@ impl<'a> Deferrals<'a> {
             if let Some(finalizer) = &view.graph.finalizer
                 && (this.needed.contains(&id) || view.build.is_some())
             {
-                let (totals, pending) =
-                    (ArrangementId { relation: id, index: finalizer.totals }, state.trace(pending_of(id)));
-                if !pending.is_blank() && !this.may_be_pending(totals, &pending, &[]) {
-                    this.moves.settled.insert(totals, pending);
+                let totals = ArrangementId { relation: id, index: finalizer.totals };
+                if !this.may_be_pending(totals, state.tally(pending_of(id)), &[]) {
+                    this.settle(totals);
                 }
             }
         }
@@ -104,16 +103,16 @@ impl<'a> Deferrals<'a> {
     }
 
     fn decide_for(&mut self, totals: ArrangementId, changes: &[&Block]) {
-        let pending = self.state.trace(pending_of(totals.relation));
-        if !self.may_be_pending(totals, &pending, changes) {
-            return self.moves.settled.extend((!pending.is_blank()).then_some((totals, pending)));
+        let pending = self.state.tally(pending_of(totals.relation));
+        if !self.may_be_pending(totals, pending, changes) {
+            return self.settle(totals);
         }
         let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
         let is_batch = |rows: u64, bytes: u64| rows > batch_rows as u64 || bytes > batch_bytes as u64;
         let [rows, bytes] = [Block::rows, Block::unpacked_bytes].map(|of| changes.iter().map(|it| of(it) as u64).sum());
-        let (gain, pending_rows) = (self.gains.entry(totals.relation).or_default(), pending.stored_rows());
+        let (gain, pending_rows) = (self.gains.entry(totals.relation).or_default(), pending.rows);
         gain.back_off_rows = gain.back_off_rows.saturating_sub(rows);
-        if !is_batch(pending_rows, pending.unpacked_bytes()) {
+        if !is_batch(pending_rows, pending.unpacked_bytes) {
             if gain.back_off_rows == 0 && !is_batch(rows, bytes) {
                 gain.deferred_rows += rows;
                 self.moves.deferred.insert(totals);
@@ -124,20 +123,27 @@ impl<'a> Deferrals<'a> {
             if pending_rows as f64 > BREAK_EVEN_SHARE * deferred_rows as f64 {
                 gain.back_off_rows = BACK_OFF_FACTOR * deferred_rows;
             }
-            self.moves.settled.insert(totals, pending);
+            self.settle(totals);
         }
     }
 
+    fn settle(&mut self, totals: ArrangementId) {
+        let pending = self.state.trace(pending_of(totals.relation));
+        self.moves.settled.extend((!pending.is_blank()).then_some((totals, pending)));
+    }
+
     /// Whether nobody can tell that the view has pending totals, whichever way these `changes` go.
-    fn may_be_pending(&self, totals: ArrangementId, pending: &Trace, changes: &[&Block]) -> bool {
-        let finalizer = self.views[&totals.relation].graph.finalizer.as_ref().expect("a view of totals");
+    fn may_be_pending(&self, totals: ArrangementId, pending: Tally, changes: &[&Block]) -> bool {
+        let graph = &self.views[&totals.relation].graph;
+        let (finalizer, layout) =
+            (graph.finalizer.as_ref().expect("a view of totals"), &graph.layouts[totals.index as usize]);
         let sums_fit = || {
-            let stored = [self.state.trace(totals).max_sum(), pending.max_sum()];
-            let all = changes.iter().map(|block| block.max_sum(pending.layout())).chain(stored);
+            let stored = [self.state.tally(totals).max_sum, pending.max_sum];
+            let all = changes.iter().map(|block| block.max_sum(layout)).chain(stored);
             all.fold(0, u64::saturating_add) <= i64::MAX as u64
         };
         !self.needed.contains(&totals.relation)
-            && match finalizer.failure(&*self.host.compiler, pending.layout().key().len()) {
+            && match finalizer.failure(&*self.host.compiler, layout.key().len()) {
                 Failure::Never => true,
                 Failure::OnOverflow => sums_fit(),
                 Failure::AnyTime => false,

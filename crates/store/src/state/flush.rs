@@ -21,8 +21,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
+use super::stored::Version;
 use super::writer::{Errand, Input, Writer};
-use super::{Arrangement, Shared};
+use super::{Arrangement, Arrangements, Listed, Shared};
 use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::{Hold, Merge, Run};
 use crate::{ArrangementId, History, Manifest, Trace, retry};
@@ -35,7 +36,7 @@ pub(super) struct Flush {
 
 pub(super) struct Checkpoint {
     /// Those that existed at its epoch.
-    pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
+    pub arrangements: Arc<Arrangements>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
     pub histories: BTreeMap<ArrangementId, History>,
     /// The object with the new ones among their changelog segments.
@@ -82,7 +83,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
     let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
     let mut writer = objects.writer(Errand::Flush);
-    let written = Written::by(&mut writer, shared, runs, backlogs, checkpoint.as_ref()).await?;
+    let mut written = Written::by(&mut writer, shared, runs, backlogs, checkpoint.as_ref()).await?;
     let Some(checkpoint) = checkpoint else {
         return writer.finish().await.map(|()| written.install(shared));
     };
@@ -129,8 +130,16 @@ struct Written {
     /// For each of those, their sum.
     stored: Vec<Option<Arc<Run>>>,
     backlogs: Vec<(Slot, Vec<Arc<Run>>)>,
-    /// For each arrangement of the checkpoint, its stored runs and its large merges, from before any vital object was named.
-    earlier: Vec<(Vec<Arc<Run>>, Vec<Merge>)>,
+    /// The checkpoint's stored runs and large merges, from before any vital object was named.
+    earlier: Vec<(ArrangementId, Earlier)>,
+    merges: Vec<(ArrangementId, Merge)>,
+}
+
+/// The stored runs of one arrangement.
+enum Earlier {
+    /// Those of the last manifest, to which this flush adds none.
+    Unchanged(Listed),
+    Changed(Arc<Arrangement>, Vec<Arc<Run>>, Version),
 }
 
 impl Written {
@@ -148,10 +157,16 @@ impl Written {
         let (vital, ordinary) = traces.into_iter().map(Input::from).partition(|it| it.trace.layout.is_vital());
 
         let mut ordinary = writer.write(&shared.objects.store, ordinary).await?.into_iter();
-        let earlier = Vec::from_iter(checkpoint.iter().flat_map(|it| it.arrangements.values()).map(|arrangement| {
+        let (mut earlier, mut merges) = (Vec::new(), Vec::new());
+        let all = checkpoint.iter().flat_map(|it| &*it.arrangements);
+        for (&id, arrangement) in all.filter(|(id, _)| id.index != ArrangementId::TRANSIENT) {
             let runs = arrangement.runs.lock();
-            (runs.stored.clone(), runs.merges.iter().filter(|merge| !merge.is_small).cloned().collect())
-        }));
+            merges.extend(runs.merges.iter().filter(|merge| !merge.is_small).map(|merge| (id, merge.clone())));
+            earlier.push(match runs.is_listed.get(&runs.stored) {
+                Some(()) if runs.flushing == 0 => (id, Earlier::Unchanged(runs.listed.clone())),
+                _ => (id, Earlier::Changed(arrangement.clone(), runs.stored.to_vec(), runs.stored.version())),
+            });
+        }
         let mut vital = writer.write(&shared.objects.store, vital).await?.into_iter();
 
         let next = |is_vital| if is_vital { vital.next() } else { ordinary.next() }.flatten().map(Arc::new);
@@ -161,21 +176,27 @@ impl Written {
             let all = backlog::stored(&slot).into_iter().chain(runs.by_ref().take(parts.len()).flatten()).collect();
             (slot, all)
         });
-        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier })
+        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier, merges })
     }
 
     /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.
-    fn manifest(&self, checkpoint: &Checkpoint) -> (Manifest, Traces) {
+    fn manifest(&mut self, checkpoint: &Checkpoint) -> (Manifest, Traces) {
         let added = HashMap::from_iter(self.flushed.iter().map(|(it, _)| Arc::as_ptr(it)).zip(&self.stored));
-        let (mut traces, mut unheld, mut merges) = (Vec::new(), Vec::new(), Vec::new());
-        for ((&id, arrangement), (earlier, merging)) in checkpoint.arrangements.iter().zip(&self.earlier) {
-            let mut runs = earlier.clone();
-            runs.extend(added.get(&Arc::as_ptr(arrangement)).and_then(|&run| run.clone()));
-            if let Some([trace, copy]) = arrangement.listed(runs) {
+        let (mut traces, mut unheld) = (Vec::new(), Vec::new());
+        for (id, earlier) in std::mem::take(&mut self.earlier) {
+            let listed = match earlier {
+                Earlier::Unchanged(listed) => listed,
+                Earlier::Changed(arrangement, mut runs, version) => {
+                    let added = added.get(&Arc::as_ptr(&arrangement)).and_then(|&run| run.clone());
+                    let version = added.is_none().then_some(version);
+                    runs.extend(added);
+                    arrangement.list(runs, version)
+                }
+            };
+            if let Some([trace, copy]) = listed {
                 traces.push((id, trace));
                 unheld.push((id, copy));
             }
-            merges.extend(merging.iter().map(|it| (id, it.clone())));
         }
         let slots = HashMap::from_iter(self.backlogs.iter().map(|(slot, runs)| (Arc::as_ptr(slot), runs)));
         let stored_as = |slot: &Slot| slots.get(&Arc::as_ptr(slot)).map(|runs| runs.to_vec());
@@ -183,7 +204,7 @@ impl Written {
             traces: traces.into_iter().collect(),
             backlogs: checkpoint.backlogs.iter().map(|(id, backlog)| (*id, backlog.traces(stored_as))).collect(),
             histories: checkpoint.histories.clone(),
-            merges,
+            merges: std::mem::take(&mut self.merges),
             scans: checkpoint.scans.clone(),
             ..Manifest::default()
         };

@@ -13,6 +13,7 @@ mod fuel;
 mod ingest;
 mod received;
 mod replace;
+mod stored;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,12 +31,14 @@ use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, Sql
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::backlog::{Backlog, Slot};
-use self::compaction::Lane;
+use self::compaction::{Lane, Use};
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
+pub use self::stored::Tally;
+use self::stored::{Memo, StoredRuns, Version};
 use self::writer::Objects;
 use crate::bucket::seal;
 use crate::trace::run::{Hold, Layer, Merge, Run};
@@ -106,10 +109,13 @@ pub struct State {
     has_adopted: bool,
 }
 
+type Arrangements = BTreeMap<ArrangementId, Arc<Arrangement>>;
+
 struct Shared {
     objects: Objects,
     background: Pool,
-    arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
+    /// It is copied on write, so that checkpoints and merges take it as it stands for the price of a pointer.
+    arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
     /// The arrangements that epochs only append to.
@@ -122,14 +128,23 @@ struct Shared {
     are_merges_paused: watch::Sender<bool>,
 }
 
+impl Shared {
+    fn edit_arrangements<T>(&self, edit: impl FnOnce(&mut Arrangements) -> T) -> T {
+        edit(Arc::make_mut(&mut self.arrangements.lock()))
+    }
+}
+
 struct Arrangement {
     layout: Arc<Layout>,
     runs: Mutex<Runs>,
 }
 
+/// The trace of some stored runs for a manifest, if there are any; and the same again, but holding no objects.
+type Listed = Option<[Arc<Trace>; 2]>;
+
 #[derive(Default)]
 struct Runs {
-    stored: Vec<Arc<Run>>,
+    stored: StoredRuns,
     /// Those that are under way. No layer is in two.
     merges: Vec<Merge>,
     /// The layers that a merge could not read.
@@ -144,8 +159,12 @@ struct Runs {
     busy_for: u8,
     /// See [`State::set_truncated`].
     is_truncated: bool,
-    /// What [`Arrangement::listed`] last gave.
-    listed: Option<[Arc<Trace>; 2]>,
+    /// What [`Arrangement::list`] last gave, and whether that has just the stored runs.
+    listed: Listed,
+    is_listed: Memo<()>,
+    /// For large merges and for small ones, the use for which none is due.
+    nothing_due: [Memo<Use>; 2],
+    tally: Memo<Tally>,
 }
 
 impl Runs {
@@ -162,15 +181,15 @@ impl Arrangement {
         Trace::new(self.layout.clone(), runs)
     }
 
-    /// The trace of some stored runs for a manifest, if there are any; and the same again, but holding no objects. While
-    /// the runs stay the same, so do the pointers, and a commit costs an idle arrangement next to nothing.
-    fn listed(&self, stored: Vec<Arc<Run>>) -> Option<[Arc<Trace>; 2]> {
-        let listed = &mut self.runs.lock().listed;
+    /// Lists some `stored` runs, which may be just those of a `version`. While the runs stay the same, so do the pointers.
+    fn list(&self, stored: Vec<Arc<Run>>, version: Option<Version>) -> Listed {
+        let Runs { listed, is_listed, .. } = &mut *self.runs.lock();
         let last = listed.iter().flat_map(|[held, _]| &held.runs);
         if !last.map(Arc::as_ptr).eq(stored.iter().map(Arc::as_ptr)) {
-            let both = [stored.clone(), stored.iter().map(|run| run.unheld()).collect()];
-            *listed = (!stored.is_empty()).then(|| both.map(|runs| Arc::new(self.trace(runs))));
+            let unheld = stored.iter().map(|run| run.unheld()).collect();
+            *listed = (!stored.is_empty()).then(|| [stored, unheld].map(|runs| Arc::new(self.trace(runs))));
         }
+        *is_listed = version.map(|version| Memo::new(version, ())).unwrap_or_default();
         listed.clone()
     }
 
@@ -236,7 +255,7 @@ impl State {
 
     /// Adds an empty arrangement.
     pub fn create(&mut self, id: ArrangementId, layout: Arc<Layout>) {
-        self.shared.arrangements.lock().insert(id, Arc::new(Arrangement { layout, runs: Mutex::default() }));
+        self.shared.edit_arrangements(|all| all.insert(id, Arc::new(Arrangement { layout, runs: Mutex::default() })));
     }
 
     /// Says that an arrangement is [truncated](crate::Truncator), so that its merges drop the rows beyond its fences.
@@ -290,11 +309,10 @@ impl State {
     pub fn hand_over(&mut self, id: ArrangementId, successor: Option<ArrangementId>) {
         self.backlogs.remove(&id);
         self.end_history(id);
-        let mut arrangements = self.shared.arrangements.lock();
-        let Some(arrangement) = arrangements.remove(&id) else { return };
+        let Some(arrangement) = self.shared.edit_arrangements(|all| all.remove(&id)) else { return };
         if let Some(successor) = successor {
-            assert_eq!(arrangements[&successor].layout, arrangement.layout, "{successor:?} has another layout");
-            arrangements.insert(successor, arrangement);
+            assert_eq!(self.arrangement(successor).layout, arrangement.layout, "{successor:?} has another layout");
+            self.shared.edit_arrangements(|all| all.insert(successor, arrangement));
         } else {
             let fresh_bytes = arrangement.fresh_bytes();
             self.fresh_bytes -= fresh_bytes;
@@ -307,6 +325,15 @@ impl State {
         let arrangement = self.arrangement(id);
         let runs = arrangement.runs.lock();
         arrangement.trace([&runs.stored[..], &runs.ingested, &runs.memory].concat())
+    }
+
+    /// What an arrangement's runs come to now. Unlike a [`Self::trace`], it costs nothing for those that are stored and were counted before.
+    pub fn tally(&self, id: ArrangementId) -> Tally {
+        let arrangement = self.arrangement(id);
+        let Runs { stored, tally, ingested, memory, .. } = &mut *arrangement.runs.lock();
+        let of_stored = tally.get(stored).unwrap_or_else(|| Tally::default().plus(&arrangement.layout, stored));
+        *tally = Memo::new(stored.version(), of_stored);
+        of_stored.plus(&arrangement.layout, ingested).plus(&arrangement.layout, memory)
     }
 
     /// Adds some of an epoch's changes to an arrangement.
@@ -423,7 +450,7 @@ impl State {
 
     /// The relations whose arrangement of this index has any runs.
     pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
-        let has_runs = |runs: &Runs| [&runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty());
+        let has_runs = |runs: &Runs| [&*runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty());
         let arrangements = self.shared.arrangements.lock();
         let found = arrangements.iter().filter(|(id, it)| id.index == index && has_runs(&it.runs.lock()));
         found.map(|(id, _)| id.relation).collect()
@@ -452,8 +479,7 @@ impl State {
     pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
         self.settle_ingested();
         let (done, upload) = oneshot::channel();
-        let mut arrangements = self.shared.arrangements.lock().clone();
-        arrangements.retain(|id, _| id.index != ArrangementId::TRANSIENT);
+        let arrangements = self.shared.arrangements.lock().clone();
         self.shared.objects.is_committing.send_replace(true);
         let changelog_segments = self.close_changelog_segments();
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
@@ -507,20 +533,20 @@ impl State {
     }
 
     fn flush(&mut self, checkpoint: Option<Checkpoint>) {
-        let arrangements: Vec<_> = self.shared.arrangements.lock().values().cloned().collect();
+        let arrangements = self.shared.arrangements.lock().clone();
         (self.fresh_bytes, self.fresh_epochs) = (0, 0);
         let backlogs = self.backlogs.values_mut().flat_map(Backlog::freeze).collect();
         self.send(&arrangements, backlogs, checkpoint);
     }
 
-    fn send(&self, arrangements: &[Arc<Arrangement>], backlogs: Vec<Slot>, checkpoint: Option<Checkpoint>) {
+    fn send(&self, arrangements: &Arrangements, backlogs: Vec<Slot>, checkpoint: Option<Checkpoint>) {
         let freeze = |arrangement: &Arc<Arrangement>| {
             let runs = &mut *arrangement.runs.lock();
             let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
             runs.busy_for = if fresh.is_empty() { runs.busy_for.saturating_sub(1) } else { BUSY_FLUSHES };
             (!fresh.is_empty()).then(|| (arrangement.clone(), fresh))
         };
-        let runs = arrangements.iter().filter_map(freeze).collect();
+        let runs = arrangements.values().filter_map(freeze).collect();
         // If the task has gone, `failure` says why.
         let _ = self.flushes.send(Flush { runs, backlogs, checkpoint });
     }

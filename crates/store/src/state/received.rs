@@ -51,6 +51,10 @@ pub(super) struct Received {
 }
 
 impl Received {
+    pub fn is_empty(&self) -> bool {
+        self.unfetched.is_empty() && self.scanned.is_empty()
+    }
+
     pub fn contains(&self, layer: &Layer) -> bool {
         self.unfetched.contains_key(layer) || self.scanned.contains(layer)
     }
@@ -69,7 +73,7 @@ impl Runs {
             return self.received.scanned.clear();
         }
         self.received.scanned = self.scanned_layers(self.stored.iter().chain(&self.ingested));
-        let (layers, fan_in) = (self.scanned_layers(&self.stored), self.received.fan_in);
+        let (layers, fan_in) = (self.scanned_layers(&*self.stored), self.received.fan_in);
         if layers.len() >= fan_in && self.merges.iter().all(|merge| !self.received.scanned.contains(&merge.id())) {
             let is_free = |layer: &Layer| self.merges.iter().all(|merge| !merge.involves(*layer));
             let inputs = Vec::from_iter(layers.into_iter().filter(is_free).take(MAX_FAN_INS_PER_MERGE * fan_in));

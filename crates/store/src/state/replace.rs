@@ -78,7 +78,7 @@ impl State {
 
     /// Removes an arrangement, and leaves its backlog and its history.
     fn take(&mut self, id: ArrangementId) -> Arc<Arrangement> {
-        let arrangement = self.shared.arrangements.lock().remove(&id).expect("an arrangement that exists");
+        let arrangement = self.shared.edit_arrangements(|all| all.remove(&id)).expect("an arrangement that exists");
         let fresh_bytes = arrangement.fresh_bytes();
         self.fresh_bytes -= fresh_bytes;
         self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
@@ -98,6 +98,6 @@ impl State {
         let fresh_bytes = super::bytes(&runs.memory);
         self.fresh_bytes += fresh_bytes;
         self.shared.unflushed_bytes.fetch_add(fresh_bytes, Ordering::Relaxed);
-        self.shared.arrangements.lock().insert(id, Arc::new(Arrangement { layout, runs: Mutex::new(runs) }));
+        self.shared.edit_arrangements(|all| all.insert(id, Arc::new(Arrangement { layout, runs: Mutex::new(runs) })));
     }
 }

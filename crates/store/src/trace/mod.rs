@@ -226,11 +226,6 @@ impl Trace {
         (bytes / self.row_bytes()).max(1)
     }
 
-    /// No key's decimal sums are further from 0 than this, if each key is one row. It saturates. No stored rows are read.
-    pub fn max_sum(&self) -> u64 {
-        self.runs.iter().map(|run| run.max_sum(&self.layout)).fold(0, u64::saturating_add)
-    }
-
     /// A key that none is above, in any partition; or none if it is blank. No stored rows are read.
     pub fn highest_key(&self) -> Option<Key> {
         self.runs.iter().filter_map(|run| run.highest(&self.layout)).max()

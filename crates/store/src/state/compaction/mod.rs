@@ -19,11 +19,12 @@ use seamline_core::Result;
 use tokio::time::Instant;
 
 use self::merge::Slice;
-use self::policy::{Census, Use};
+use self::policy::Census;
+pub(super) use self::policy::Use;
 use super::writer::{Errand, Input};
 use super::{Arrangement, Runs, Shared};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
-use crate::{ArrangementId, Cut, Key, Layout, Store, Trace};
+use crate::{Cut, Key, Store, Trace};
 
 /// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs.
 const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
@@ -106,37 +107,31 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
 /// 3. Those of unfinished views, which are to stay cold in the disk cache.
 fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 3] {
     let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
-    let is_ours =
-        |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
-    let unread = shared.unread.lock().clone();
-    let use_of = |id, layout: &Layout| match (unread.contains(&id), layout.first_sum() < layout.types().len()) {
-        (false, _) => Use::Read,
-        (true, false) => Use::Unread,
-        (true, true) => Use::PendingTotals,
-    };
-    let arrangements = shared.arrangements.lock();
-    let ours = Vec::from_iter(
-        arrangements
-            .iter()
-            .filter(|(id, _)| is_ours(id))
-            .map(|(id, it)| (it.clone(), unfinished.contains(&id.relation), use_of(*id, &it.layout))),
-    );
-    drop(arrangements);
-
-    let (is_small, mut waiting) = (lane == Lane::Small, Vec::new());
+    let (arrangements, unread) = (shared.arrangements.lock().clone(), shared.unread.lock().clone());
+    let (is_small, mut unread, mut waiting) = (lane == Lane::Small, unread.iter().peekable(), Vec::new());
     let census = (is_small && counts_bytes).then(|| {
         let mut census = Census::default();
-        ours.iter().for_each(|(arrangement, ..)| census.count(&arrangement.runs.lock(), sizes));
+        arrangements.values().for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
         census
     });
-    for (arrangement, is_unfinished, used) in &ours {
+    for (id, arrangement) in arrangements.iter() {
+        let is_unfinished = unfinished.contains(&id.relation);
+        if !is_small && is_unfinished != (lane == Lane::Unfinished) {
+            continue;
+        }
+        while unread.next_if(|&other| other < id).is_some() {}
         let runs = &mut *arrangement.runs.lock();
-        runs.begin_wide_merge(*is_unfinished);
-        policy::begin_merges(runs, is_small, *used, census.as_ref(), sizes);
+        let layout = &arrangement.layout;
+        let used = match unread.peek() == Some(&id) {
+            false => Use::Read,
+            true if !runs.stored.is_empty() && layout.first_sum() < layout.types().len() => Use::PendingTotals,
+            true => Use::Unread,
+        };
+        runs.begin_wide_merge(is_unfinished);
+        policy::begin_merges(runs, is_small, used, census.as_ref(), sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
-        waiting.extend(
-            merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), *is_unfinished, *used)),
-        );
+        waiting
+            .extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id(), is_unfinished, used)));
     }
     waiting.sort_by_key(|(rows_left, ..)| *rows_left);
     let slices = waiting.into_iter().filter_map(|(_, arrangement, id, is_unfinished, used)| {

@@ -20,6 +20,7 @@ use seamline_core::ObjectName;
 use crate::Sizes;
 use crate::block::Size;
 use crate::state::Runs;
+use crate::state::stored::Memo;
 use crate::trace::run::{Entry, Layer, Merge, Run};
 
 const SMALL_FAN_IN: u64 = 4;
@@ -41,7 +42,7 @@ const LARGE_BYTES_PER_RETRACTED_BYTE: u64 = 8;
 
 /// What an arrangement's runs are merged for.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Use {
+pub(in crate::state) enum Use {
     /// Epochs look keys up in it.
     Read,
     /// Epochs only append to it.
@@ -72,6 +73,19 @@ impl Census {
 /// Begins the small merges that are due in an arrangement, or else the large ones.
 /// Without a `census`, it leaves dead bytes alone.
 pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, used: Use, census: Option<&Census>, sizes: &Sizes) {
+    let lane = usize::from(is_small);
+    let census = census.filter(|census| runs.stored.iter().any(|run| census.is_stranded(run)));
+    if census.is_none() && runs.nothing_due[lane].get(&runs.stored) == Some(used) {
+        return;
+    }
+    begin_due_merges(runs, is_small, used, census, sizes);
+    // Runs that a merge or a delivery has to itself may be freed without any change to the list of runs.
+    if runs.merges.is_empty() && runs.received.is_empty() {
+        runs.nothing_due[lane] = Memo::new(runs.stored.version(), used);
+    }
+}
+
+fn begin_due_merges(runs: &mut Runs, is_small: bool, used: Use, census: Option<&Census>, sizes: &Sizes) {
     let all_rows: u64 = runs.stored.iter().map(|run| run.size.rows).sum();
     if !is_small && all_rows < sizes.small_merge_rows {
         return;

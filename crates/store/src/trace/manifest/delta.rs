@@ -128,9 +128,10 @@ impl<T: Clone> Edit<T> {
     /// The edit between two lists, which are given by their items' keys. `item` gives the new list's by their indexes.
     /// It is the shortest if the items that stay keep their order.
     pub fn between<K: Ord>(old: &[K], new: &[K], item: impl Fn(usize) -> T) -> Self {
-        let indexes = BTreeMap::from_iter(old.iter().zip(0..));
-        let (mut removed, mut added, mut next) = (Vec::new(), Vec::new(), 0);
-        for (at, key) in new.iter().enumerate() {
+        let common = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        let indexes = BTreeMap::from_iter(old[common..].iter().zip(common..));
+        let (mut removed, mut added, mut next) = (Vec::new(), Vec::new(), common);
+        for (at, key) in new.iter().enumerate().skip(common) {
             match indexes.get(key).filter(|&&index| index >= next) {
                 Some(&index) => removed.extend(std::mem::replace(&mut next, index + 1)..index),
                 None => added.push((at, item(at))),
@@ -140,9 +141,13 @@ impl<T: Clone> Edit<T> {
         Self { removed, added }
     }
 
+    pub fn added_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.added.iter_mut().map(|(_, item)| item)
+    }
+
     /// The new list, unless the edit doesn't fit the `old` one.
     pub fn apply(&self, old: Vec<T>) -> Option<Vec<T>> {
-        let (mut removed, mut new) = (self.removed.iter().peekable(), Vec::new());
+        let (mut removed, mut new) = (self.removed.iter().peekable(), Vec::with_capacity(old.len() + self.added.len()));
         let mut kept = (0..).zip(old).filter(|(at, _)| removed.next_if_eq(&at).is_none()).map(|(_, item)| item);
         for (at, item) in &self.added {
             while new.len() < *at {

@@ -63,22 +63,9 @@ impl ManifestWriter {
 
     /// Appends `manifest` to the `bytes` of an `object`, which must have been named after all that the manifest names.
     pub fn write(&mut self, manifest: &Manifest, object: &Hold, bytes: &mut Vec<u8>) -> Extent {
-        let runs = || manifest.all_traces().flat_map(|(_, trace)| &trace.runs);
-        let is_long = |run: &Run| {
-            run.entries.len() > FEW_SEGMENTS || run.entries.iter().any(|it| it.bounds.start.len() > SHORT_BOUND_BYTES)
-        };
-        let unlisted = Vec::from_iter(runs().filter(|it| is_long(it) && it.listed.get().is_none()));
-        if !unlisted.is_empty() {
-            let listing = Bucket::append_document(**object, bytes, &unlisted);
-            for (index, run) in unlisted.iter().enumerate() {
-                run.listed.get_or_init(|| (Listed { listing, index }, object.clone()));
-            }
-        }
-
-        self.chain.truncate(self.links_to_keep(runs().count()));
-        let refer =
-            |run: &Arc<Run>| run.listed.get().map_or_else(|| RunRef::Inline(run.clone()), |it| RunRef::Listed(it.0));
-        let (delta, outline) = self.chain.last().map_or(&Outline::default(), |it| &it.outline).diff(manifest, refer);
+        self.chain.truncate(self.links_to_keep(manifest.all_traces().map(|(_, trace)| trace.runs.len()).sum()));
+        let (mut delta, outline) = self.chain.last().map_or(&Outline::default(), |it| &it.outline).diff(manifest);
+        list_long_runs(&mut delta, object, bytes);
         let bases = self.chain.iter().map(|link| link.delta).collect();
         let delta = Bucket::append_document(**object, bytes, &Delta { bases, ..delta });
         self.chain.push(Link { delta, _hold: object.clone(), outline });
@@ -101,9 +88,29 @@ impl ManifestWriter {
     }
 }
 
+/// Has a delta point to the long runs that it adds. Those that are in no listing yet get one, which is appended to `bytes`.
+fn list_long_runs(delta: &mut Delta, object: &Hold, bytes: &mut Vec<u8>) {
+    let is_long = |run: &Run| {
+        run.entries.len() > FEW_SEGMENTS || run.entries.iter().any(|it| it.bounds.start.len() > SHORT_BOUND_BYTES)
+    };
+    let added = delta.traces.iter_mut().flat_map(|(_, edit)| edit).flat_map(|edit| edit.runs.added_mut());
+    let long = Vec::from_iter(added.filter_map(|place| match place {
+        RunRef::Inline(run) if run.listed.get().is_some() || is_long(run) => Some((run.clone(), place)),
+        _ => None,
+    }));
+    let unlisted = Vec::from_iter(long.iter().map(|(run, _)| run).filter(|run| run.listed.get().is_none()));
+    if !unlisted.is_empty() {
+        let listing = Bucket::append_document(**object, bytes, &unlisted);
+        for (index, run) in unlisted.iter().enumerate() {
+            run.listed.get_or_init(|| (Listed { listing, index }, object.clone()));
+        }
+    }
+    long.into_iter().for_each(|(run, place)| *place = RunRef::Listed(run.listed.get().expect("it is listed").0));
+}
+
 impl Outline {
-    /// The delta from this to `manifest`, but for its bases; and the outline of that.
-    fn diff(&self, manifest: &Manifest, refer: impl Fn(&Arc<Run>) -> RunRef) -> (Delta, Self) {
+    /// The delta from this to `manifest`, with all runs spelt out and no bases; and the outline of that.
+    fn diff(&self, manifest: &Manifest) -> (Delta, Self) {
         let scans = (self.scans != manifest.scans).then(|| manifest.scans.clone());
         let mut delta = Delta { merges: manifest.merges.clone(), scans, ..Delta::default() };
         let outline = |(id, trace): (TraceId, &Trace)| {
@@ -121,8 +128,8 @@ impl Outline {
                     Some(delta.layouts.len() - 1)
                 }
             };
-            let runs =
-                Edit::between(&Vec::from_iter(old_runs()), &Vec::from_iter(new_runs()), |at| refer(&trace.runs[at]));
+            let spell = |at: usize| RunRef::Inline(trace.runs[at].clone());
+            let runs = Edit::between(&Vec::from_iter(old_runs()), &Vec::from_iter(new_runs()), spell);
             delta.traces.push((id, Some(TraceEdit { layout, runs })));
             let runs = trace.runs.iter().map(Arc::downgrade).collect();
             (id, Arc::new(TraceOutline { layout: trace.layout.clone(), runs }))
@@ -150,7 +157,7 @@ impl Manifest {
         backlog: Vec<(Epoch, Trace)>,
     ) -> Extent {
         let manifest = Self { backlogs: [(id, backlog)].into(), histories: [(id, history)].into(), ..Self::default() };
-        let (delta, _) = Outline::default().diff(&manifest, |run| RunRef::Inline(run.clone()));
+        let (delta, _) = Outline::default().diff(&manifest);
         Bucket::append_document(object, bytes, &delta)
     }
 
