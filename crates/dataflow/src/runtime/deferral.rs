@@ -14,6 +14,7 @@ use std::mem::take;
 use seamline_core::{Barrier, Catalog, Epoch, RelationId};
 use seamline_store::{ArrangementId, Block, State, Tally, Trace};
 
+use super::topology::Topology;
 use super::view::View;
 use crate::graph::{Failure, pending_of};
 use crate::{Host, Tuning};
@@ -40,6 +41,7 @@ pub(super) struct Deferrals<'a> {
     host: &'a Host,
     state: &'a State,
     views: &'a BTreeMap<RelationId, View>,
+    topology: &'a Topology,
     gains: &'a mut Gains,
     /// The views whose stored rows must be true.
     needed: BTreeSet<RelationId>,
@@ -61,22 +63,19 @@ impl<'a> Deferrals<'a> {
     pub fn new(
         (host, state): (&'a Host, &'a State),
         (catalog, barrier): (&Catalog, &Barrier),
-        views: &'a BTreeMap<RelationId, View>,
+        (views, topology): (&'a BTreeMap<RelationId, View>, &'a Topology),
         gains: &'a mut Gains,
     ) -> Self {
-        gains.retain(|id, _| views.contains_key(id));
-        let flows = views.values().flat_map(|view| &view.graph.flows);
-        let read = flows.flat_map(|flow| flow.inputs.iter().map(|it| it.relation).filter(|&it| it != flow.view()));
         let subscribed = catalog.retentions().iter().filter(|(_, it)| barrier.uptime < it.until).map(|(&id, _)| id);
         // A view may keep its own rows as it takes over a shadow's totals.
         let rebuilt = catalog.shadows().flat_map(|(id, _, shadow)| [id, shadow.of]);
-        let needed = read.chain(subscribed).chain(rebuilt).collect();
+        let needed = topology.shared.iter().copied().chain(subscribed).chain(rebuilt).collect();
         let spare_rows = (host.tuning.batch_rows * host.threads) as u64;
-        let mut this = Self { host, state, views, gains, needed, spare_rows, moves: Moves::default() };
+        let mut this = Self { host, state, views, topology, gains, needed, spare_rows, moves: Moves::default() };
         for (&id, view) in views.iter().filter(|(_, view)| view.is_in_epoch()) {
             // The steps of one that rejoins have changed its stored totals.
-            if let Some(finalizer) = &view.graph.finalizer
-                && (this.needed.contains(&id) || view.build.is_some())
+            if (this.needed.contains(&id) || view.build.is_some())
+                && let Some(finalizer) = &view.graph.finalizer
             {
                 let totals = ArrangementId { relation: id, index: finalizer.totals };
                 if !this.may_be_pending(totals, state.tally(pending_of(id)), &[]) {
@@ -90,13 +89,8 @@ impl<'a> Deferrals<'a> {
     /// Decides for the totals that are due to be finalized in this `round`, given all that the epoch is to append so far.
     pub fn decide(&mut self, round: u32, appends: &[(ArrangementId, Block)]) {
         let mut due = BTreeMap::<_, Vec<_>>::new();
-        for (id, block) in appends {
-            let graph = &self.views[&id.relation].graph;
-            if graph.finalizer.as_ref().is_some_and(|it| it.totals == id.index)
-                && graph.flows.iter().any(|flow| flow.round == round && flow.inputs == [*id])
-            {
-                due.entry(*id).or_default().push(block);
-            }
+        for (id, block) in appends.iter().filter(|(id, _)| self.topology.is_finalized_in(*id, round)) {
+            due.entry(*id).or_default().push(block);
         }
         due.retain(|totals, _| !self.moves.settled.contains_key(totals));
         due.into_iter().for_each(|(totals, changes)| self.decide_for(totals, &changes));

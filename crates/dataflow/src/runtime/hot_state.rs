@@ -18,8 +18,9 @@ const MEMORY_SHARE: usize = 32;
 pub(super) struct HotState(BTreeMap<(RelationId, FlowNumber), (Arc<Flow>, Arc<Cutoffs>)>);
 
 impl HotState {
-    /// Has just the flows of the views that were in the last epoch and are in this one keep theirs. It must precede every epoch's flows.
-    pub fn follow(&mut self, views: &BTreeMap<RelationId, View>, tuning: &Tuning) {
+    /// Has just the flows of the views that were in the last epoch and are in this one keep theirs. It must precede an epoch's flows
+    /// whenever those views are not the same.
+    pub fn follow(&mut self, views: &BTreeMap<RelationId, View>) {
         let flows = views.values().filter(|view| view.build.is_none()).flat_map(|view| &view.graph.flows);
         let carry_over = |flow: &Arc<Flow>| {
             let id = (flow.view(), flow.number);
@@ -27,6 +28,10 @@ impl HotState {
             (id, known.unwrap_or_else(|| (flow.clone(), Arc::default())))
         };
         self.0 = flows.filter(|flow| flow.operator.top_n().is_some()).map(carry_over).collect();
+    }
+
+    /// Keeps it within its share of the memory.
+    pub fn trim(&self, tuning: &Tuning) {
         let max_bytes = (tuning.output_bytes as usize / MEMORY_SHARE).min(memory::available());
         self.0.values().for_each(|(_, cutoffs)| cutoffs.trim(max_bytes / self.0.len()));
     }

@@ -25,6 +25,7 @@ mod round;
 mod scheduler;
 mod shared_lookups;
 mod split;
+mod topology;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +59,7 @@ use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::poll_background;
+use crate::runtime::topology::Topology;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Reservations, Rest, Searches, Stages, Writer, Written};
 use crate::{Caller, Host, Peers, Witness};
@@ -108,6 +110,7 @@ pub struct Dataflow {
     gains: Gains,
     fusions: Fusions,
     hot_state: HotState,
+    topology: Topology,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
@@ -150,6 +153,7 @@ impl Dataflow {
             gains: Gains::new(),
             fusions: Fusions::default(),
             hot_state: HotState::default(),
+            topology: Topology::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
@@ -405,10 +409,14 @@ impl Dataflow {
             delta.insert(rows_of(table), take(&mut changed.held));
         }
         let (views, failed) = (&self.views, &mut self.failed);
-        let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), views, &mut self.gains);
-        self.hot_state.follow(views, &host.tuning);
-        let (fusions, hot_state) = (&mut self.fusions, &self.hot_state);
-        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, fusions, hot_state };
+        if self.topology.follow(views) {
+            self.gains.retain(|id, _| views.contains_key(id));
+            self.hot_state.follow(views);
+        }
+        self.hot_state.trim(&host.tuning);
+        let (topology, fusions, hot_state) = (&self.topology, &mut self.fusions, &self.hot_state);
+        let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), (views, topology), &mut self.gains);
+        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, topology, fusions, hot_state };
         let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
         let moves = deferrals.moves;
         let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);

@@ -6,13 +6,13 @@
 //!
 //! A round's [fused](super::fusion) flows run first. The others run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
 //!
-//! An unfinished or trailing view does no work here.
+//! An unfinished or trailing view does no work here, and neither does one that no change [reaches](super::topology).
 //!
 //! A worker that stops a view for overrunning its [`EpochBudget`] says so in that round's frames. All workers then discard
 //! all that the view, and the views that read it, have emitted in this epoch, which leaves them as of the one before.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -37,6 +37,7 @@ use crate::runtime::deferral::{Deferrals, Moves};
 use crate::runtime::fusion::{FusedOutput, FusedRun, Fusions};
 use crate::runtime::hot_state::HotState;
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
+use crate::runtime::topology::Topology;
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
 
@@ -67,6 +68,7 @@ pub(crate) struct Rounds<'a> {
     pub overruns: Vec<(RelationId, Overrun)>,
     /// Is given the view whose work has failed in a way that ends the generation.
     pub failed: &'a mut Option<RelationId>,
+    pub(super) topology: &'a Topology,
     pub(super) hot_state: &'a HotState,
     pub(super) fusions: &'a mut Fusions,
 }
@@ -79,9 +81,8 @@ impl Rounds<'_> {
         mut carried: Carried,
         deferrals: &mut Deferrals<'_>,
     ) -> Result<(Vec<(ArrangementId, Block)>, Stopped)> {
-        let flows = Vec::from_iter(self.views.values().filter(|it| it.is_in_epoch()).flat_map(|it| &it.graph.flows));
-        let rounds: BTreeSet<_> = flows.iter().map(|flow| flow.round).chain(carried.keys().copied()).collect();
-        let read = LazyLock::new(|| BTreeSet::from_iter(flows.iter().flat_map(|flow| &flow.inputs).copied()));
+        let topology = self.topology;
+        let rounds: BTreeSet<_> = topology.rounds.iter().chain(carried.keys()).copied().collect();
         let mut packing = Vec::new();
         for (&id, part) in delta.iter().flat_map(|(id, parts)| parts.iter().map(move |part| (id, part))) {
             // Several blocks have to be merged by the flush, so only one that would outlast the rounds is cut.
@@ -92,15 +93,16 @@ impl Rounds<'_> {
         }
         let (mut appends, mut stopped) = (Vec::new(), Stopped::new());
         if self.views.values().any(|view| view.overrun().is_some()) {
-            self.stop_readers(&flows, &mut stopped);
+            self.stop_readers(&mut stopped);
         }
         for round in rounds {
             let mut emitted = carried.remove(&round).unwrap_or_default();
             deferrals.decide(round, &appends);
             let moves = &deferrals.moves;
             delta.retain(|id, _| !moves.deferred.contains(id));
-            let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
-            let mut due = Vec::from_iter(due.copied().filter(|flow| has_changes(flow, &delta, moves)));
+            let changed = delta.iter().filter(|(_, parts)| !parts.iter().all(Sorted::is_empty)).map(|(id, _)| id);
+            let mut due = topology.reached(round, changed.chain(moves.settled.keys()).copied());
+            due.retain(|flow| !stopped.contains_key(&flow.view()));
             let bundles = self.run_fused(round, &mut due, &delta, moves).await;
             let mut due = due.into_iter();
             while !due.as_slice().is_empty() {
@@ -110,7 +112,7 @@ impl Rounds<'_> {
                     let view = flow.view();
                     let (outcome, Work { rows, time, .. }) = outcome.inspect_err(|_| *self.failed = Some(view))?;
                     self.fusions.note_run(flow, false, rows as usize, time);
-                    for view in self.accept(view, outcome, |id| read.contains(&id), &mut emitted) {
+                    for view in self.accept(view, outcome, |id| topology.is_read(id), &mut emitted) {
                         emitted.retain(|piece| piece.id.relation != view);
                         appends.retain(|(id, _): &(ArrangementId, _)| id.relation != view);
                         delta.retain(|id, _| id.relation != view);
@@ -119,12 +121,12 @@ impl Rounds<'_> {
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
             let is_done = carried.is_empty() && moves.settled.is_empty() && bundles.is_empty();
-            let goes_on = !is_done || changed.any(|id| read.contains(id));
+            let goes_on = !is_done || changed.any(|&id| topology.is_read(id));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
             let (pieces, bundles, all) = self.exchange.route_with_bundles(emitted, bundles, own).await?;
             if !all.overruns.is_empty() {
                 stopped.extend(all.overruns);
-                self.stop_readers(&flows, &mut stopped);
+                self.stop_readers(&mut stopped);
             }
             self.budget.holdings.release();
             let mut arrived = BTreeMap::<_, Arrived>::new();
@@ -135,7 +137,7 @@ impl Rounds<'_> {
                 match &mut parts[..] {
                     _ if stopped.contains_key(&id.relation) => {}
                     [Unbundled { block, rows: rows @ Some(_) }] if !arrived.contains_key(&id) => {
-                        if read.contains(&id) {
+                        if topology.is_read(id) {
                             delta.entry(id).or_default().extend(rows.take());
                         }
                         appends.push((id, block.clone()));
@@ -143,7 +145,7 @@ impl Rounds<'_> {
                     _ => arrived.entry(id).or_default().blocks.extend(parts.into_iter().map(|part| part.block)),
                 }
             }
-            appends.extend(self.receive(arrived, |id| read.contains(&id), &mut delta).await?);
+            appends.extend(self.receive(arrived, |id| topology.is_read(id), &mut delta).await?);
             if !all.goes_on {
                 break;
             }
@@ -273,13 +275,13 @@ impl Rounds<'_> {
     }
 
     /// Stops every view that reads, however indirectly, one that is stopped or is not in this epoch.
-    fn stop_readers(&self, flows: &[&Arc<Flow>], stopped: &mut Stopped) {
+    fn stop_readers(&self, stopped: &mut Stopped) {
         let is_out = |id, stopped: &Stopped| {
             stopped.contains_key(&id) || self.views.get(&id).is_some_and(|view| !view.is_in_epoch())
         };
         loop {
             let before = stopped.len();
-            for flow in flows {
+            for flow in &self.topology.flows {
                 if flow.inputs.iter().any(|input| is_out(input.relation, stopped)) {
                     stopped.entry(flow.view()).or_insert(Overrun::Upstream);
                 }
@@ -478,10 +480,4 @@ impl Rounds<'_> {
         let (parts, blocks): (Vec<_>, _) = try_join_all(Vec::from_iter(tasks)).await?.into_iter().unzip();
         Ok((is_read.then(|| Sorted::merge(layout, &parts)), blocks))
     }
-}
-
-/// Whether any of a flow's inputs has changed.
-fn has_changes(flow: &Flow, delta: &Delta, moves: &Moves) -> bool {
-    !flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
-        || moves.settled_in(&flow.inputs).next().is_some()
 }
