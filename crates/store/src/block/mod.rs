@@ -310,8 +310,9 @@ impl Block {
     /// For a long key it is a short bound above that, as runs keep it, and so does each partition of a backfill.
     pub(crate) fn highest_key(&self, layout: &Layout) -> Option<Key> {
         let keys = self.columns(layout.key());
-        let last_rows = self.partitions().map(|(_, rows)| rows.end - 1);
-        last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| {
+        let abbreviated = |row| (keys.0.first().map(|column| column.abbreviated(row)), row);
+        let last_rows = self.partitions().map(|(_, rows)| abbreviated(rows.end - 1));
+        last_rows.max_by(|a, b| a.0.cmp(&b.0).then_with(|| keys.compare(a.1, &keys, b.1))).map(|(_, row)| {
             let key = keys.key(0, row);
             if key.memory_bytes() > 2 * HIGHEST_KEY_BYTES { key.upper_bound(HIGHEST_KEY_BYTES) } else { key }
         })

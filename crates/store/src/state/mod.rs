@@ -14,6 +14,7 @@ mod ingest;
 mod received;
 mod replace;
 mod stored;
+mod whole;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -27,6 +27,7 @@ use tokio::task::JoinSet;
 use super::Sizes;
 use super::fences::Fenced;
 use super::fuel::Fuel;
+use crate::block::unpack_to_repack;
 use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
@@ -45,6 +46,8 @@ const ALIKE_GROWTH: usize = 4;
 /// How many times smaller a block may be that is made for lookups from the disk, and the least that it has for each column.
 const SMALL_BLOCK_DIVISOR: usize = 4;
 const MIN_BLOCK_BYTES_PER_COLUMN: usize = 512;
+/// A trace of up to a segment's bytes over this is merged at once by its writer. A task of its own would cost it as much again.
+const SMALL_TRACE_DIVISOR: usize = 8;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -202,16 +205,28 @@ impl Writer<'_> {
         let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
         for (index, Input { trace, mut range, is_probed, is_truncated }) in parts.into_iter().enumerate() {
-            let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
-            let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
-            let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
-            if let Some(block) = lone {
-                let segment = Segment::of_block(&trace.layout, block.clone());
-                segment.into_iter().for_each(|segment| self.append(&trace.layout, segment, &mut runs[index], 0));
-                runs[index].last_row = None;
-                self.close_object_if_full(is_vital).await?;
+            if range.is_empty() {
                 continue;
             }
+            let (layout, is_whole) = (&trace.layout, range == Key::everything());
+            let block_bytes = block_bytes(&self.objects.sizes, layout, is_beyond_memory);
+            let is_small = || trace.whole_bytes() <= segment_bytes / SMALL_TRACE_DIVISOR;
+            let only_segment = match trace.as_block().filter(|it| is_whole && it.bytes().len() <= 2 * block_bytes) {
+                Some(block) => Some(Segment::of_block(layout, block.clone())),
+                None if is_whole && !is_truncated && self.errand != Errand::FueledMerge && is_small() => {
+                    let picks = retry(|| trace.whole(store)).await?;
+                    tokio::task::coop::consume_budget().await;
+                    Some(Segment::pack(layout, &unpack_to_repack(layout, &picks), block_bytes, is_probed))
+                }
+                None => None,
+            };
+            if let Some(segment) = only_segment {
+                segment.into_iter().for_each(|segment| self.append(layout, segment, &mut runs[index], 0));
+                runs[index].last_row = None;
+                self.close_object_if_full(layout.is_vital()).await?;
+                continue;
+            }
+            let segment_rows = trace.rows_in(segment_bytes);
             let mut fenced = Fenced::default();
             while !range.is_empty() {
                 // It is taken before the page is read, where the average row shows that it will be needed.
