@@ -5,6 +5,7 @@
 
 pub mod coordinator;
 mod process;
+mod thread_clock;
 pub mod worker;
 
 use std::path::PathBuf;

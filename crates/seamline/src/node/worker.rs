@@ -13,7 +13,7 @@ use seamline_store::{Class, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::process::{self, Pool};
-use super::{Footing, Identity};
+use super::{Footing, Identity, thread_clock};
 use crate::flags::Resources;
 use crate::ports;
 
@@ -52,7 +52,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
             Box::pin(async { running.await.expect("it has no error of its own") })
         },
         move |poll| watcher.watch(Class::LongReads, poll),
-        process::processor_time,
+        thread_clock::processor_time,
     );
     let sources = Pool::Sources.start(threads)?;
     let Footing { ports, doors: [sql, flight, http], first_login, peer_address, bucket, environment } =
@@ -73,7 +73,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
         long_reading: executor.pool(Class::LongReads),
         threads,
         memory_bytes: resources.memory,
-        processor_time: process::processor_time,
+        processor_time: thread_clock::processor_time,
         broadcasts: Default::default(),
         spending: Default::default(),
         table_costs: Default::default(),
