@@ -31,7 +31,7 @@ use crate::trace::run::Merge;
 use crate::{Bucket, Trace};
 
 /// Names an arrangement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ArrangementId {
     /// The table or view that it belongs to.
     pub relation: RelationId,
