@@ -13,7 +13,7 @@ use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::intersect::{merge, pair};
-use crate::order::{Column, Columns, compare_strings, gallop};
+use crate::order::{Column, Columns, Values, compare_strings, gallop};
 use crate::packed::Strings;
 use crate::{Block, Layout, Sorted};
 
@@ -39,7 +39,7 @@ const MAX_MERGED_RATIO: usize = 4;
 pub(crate) struct Probes<'a> {
     by_partition: Vec<(Partition, Range<usize>)>,
     columns: Columns<'a>,
-    /// The values of each column that is of plain integers.
+    /// The values of each column that is of plain integers. That of a NULL means nothing.
     integers: Vec<Option<Cow<'a, [i64]>>>,
 }
 
@@ -47,10 +47,8 @@ impl<'a> Probes<'a> {
     pub fn new(keys: &'a Sorted) -> Self {
         let arrays = &keys.changes().columns;
         let columns = Columns::new(arrays, &Vec::from_iter((0..arrays.len()).map(SortKey::ascending)));
-        let integers = columns.0.iter().map(|column| {
-            let is_plain = column.nulls.is_none() && column.width.is_some_and(|width| width <= 8);
-            is_plain.then(|| column.low_halves(keys.len()))
-        });
+        let integers =
+            columns.0.iter().map(|it| it.width.filter(|&width| width <= 8).map(|_| it.low_halves(keys.len())));
         Self { by_partition: keys.by_partition().collect(), integers: integers.collect(), columns }
     }
 
@@ -72,7 +70,7 @@ impl<'a> Probes<'a> {
     }
 
     /// The same for each of several blocks. Their sparse keys are searched for in step, as a block often has just one.
-    pub fn search_all(&self, layout: &Layout, blocks: &[(Block, Vec<Stretch>)]) -> Vec<Vec<Candidates>> {
+    pub fn search_all<'b>(&self, layout: &Layout, blocks: &'b [(Block, Vec<Stretch>)]) -> Vec<Vec<Candidates>> {
         // Each of the `sparse` candidates names its block and its key by an index into `pairs`.
         let (mut found, mut sparse, mut pairs) = (vec![Vec::new(); blocks.len()], Vec::new(), Vec::new());
         for (at, (block, stretches)) in blocks.iter().enumerate() {
@@ -95,18 +93,34 @@ impl<'a> Probes<'a> {
             let ours = Vec::from_iter(blocks.iter().map(|(block, _)| block.column(by)));
             let is_unique = index + 1 == layout.order().len();
             let pair = |pair: usize| (pairs[pair].0 as usize, pairs[pair].1 as usize);
-            match (ours.iter().map(Column::as_integers).collect::<Option<Vec<_>>>(), &self.integers[index]) {
+            let compare = |row, (block, key): (usize, usize)| ours[block].compare(row, theirs, key);
+            // NULLs sort to one end of a candidate's rows. The few that meet one are searched apart, so that the rest need no test.
+            let meets_null = |(at, rows): &mut Candidates| {
+                let (block, key) = pair(*at as usize);
+                theirs.is_null(key) || [rows.start, rows.end - 1].iter().any(|&row| ours[block].is_null(row as usize))
+            };
+            let mut nullable = Vec::new();
+            if ours.iter().chain([theirs]).any(|column| column.nulls.is_some()) {
+                nullable.extend(sparse.extract_if(.., meets_null));
+                narrow(&mut nullable, is_unique, pair, compare);
+            }
+            let integers = |it: &Column<'b>| if let Values::Packed(values) = it.values { Some(values) } else { None };
+            let strings =
+                |it: &Column<'b>| if let Values::PackedStrings(values) = it.values { Some(values) } else { None };
+            match (ours.iter().map(integers).collect::<Option<Vec<_>>>(), &self.integers[index]) {
                 (Some(ours), Some(theirs)) => {
                     let value_of = |at| (pair(at).0, theirs[pair(at).1]);
                     narrow(&mut sparse, is_unique, value_of, |row, (block, key)| ours[block].get(row).cmp(&key))
                 }
-                _ if theirs.nulls.is_none()
-                    && let Some(ours) = ours.iter().map(Column::as_strings).collect::<Option<Vec<_>>>() =>
-                {
+                _ if let Some(ours) = ours.iter().map(strings).collect::<Option<Vec<_>>>() => {
                     let value_of = |at| (&ours[pair(at).0], theirs.values.bytes(pair(at).1));
                     narrow_by_strings(&mut sparse, value_of)
                 }
-                _ => narrow(&mut sparse, is_unique, pair, |row, (block, key)| ours[block].compare(row, theirs, key)),
+                _ => narrow(&mut sparse, is_unique, pair, compare),
+            }
+            if !nullable.is_empty() {
+                sparse.append(&mut nullable);
+                sparse.sort_by_key(|(at, _)| *at);
             }
         }
         for of_block in sparse.chunk_by(|a, b| pairs[a.0 as usize].0 == pairs[b.0 as usize].0) {
@@ -121,7 +135,8 @@ impl<'a> Probes<'a> {
     }
 
     fn walk(&self, ours: &Columns, keys: Range<usize>, rows: Range<usize>, found: &mut Vec<Candidates>) {
-        let integers = Vec::from_iter(ours.0.iter().map(Column::as_integers));
+        let has_nulls = self.columns.0.iter().any(|column| column.nulls.is_some());
+        let integers = Vec::from_iter(ours.0.iter().map(|column| column.as_integers().filter(|_| !has_nulls)));
         let are_even = rows.len().max(keys.len()) <= MAX_MERGED_RATIO * rows.len().min(keys.len());
         match (&integers[..], &self.integers[..]) {
             ([Some(ours)], [Some(theirs)]) if are_even => {
