@@ -247,14 +247,18 @@ impl Operator {
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let mut slices = Slices::new(store, before, &keys, output.host.tuning.lookup_bytes());
-                let of_small = self.of_small_groups(before[0].layout()).map(|reduce| {
-                    (reduce, Found::of(before[0].layout(), &region.select(before[0].layout(), &changes[0])).1)
-                });
+                let of_small = self.of_small_groups(before[0].layout());
+                let by_key = (of_small.is_some() || matches!(self, Self::TopN(_)))
+                    .then(|| Found::of(before[0].layout(), &region.select(before[0].layout(), &changes[0])).1);
                 while let Some((some, mut before)) = slices.next_in_each().await? {
                     let mut keys = keys.slice(some.clone());
-                    if let Some((reduce, rows)) = &of_small
+                    let by_key = by_key.as_ref().map(|rows| rows.slice(some));
+                    if let (Self::TopN(top_n), Some(rows)) = (self, &by_key) {
+                        let left = top_n.update(&keys, (&before[0], rows), output).await?;
+                        (keys, before[0]) = (keys.filter(&left), before[0].filter(&left));
+                    } else if let Some((reduce, rows)) = of_small.zip(by_key)
                         && let (Some(small), left) =
-                            SmallGroups::take(&mut before[0], (&keys, rows.slice(some)), false, output.host)
+                            SmallGroups::take(&mut before[0], (&keys, rows), false, output.host)
                     {
                         reduce.update_small(&small, output).await;
                         keys = keys.filter(&left.into());
@@ -265,7 +269,9 @@ impl Operator {
                     let partitions = keys.partitions()[0]..keys.partitions()[keys.len() - 1] + 1;
                     let with = |(input, changes): (&Located, &Sorted)| input.with(&keys, &changes.within(&partitions));
                     let after = Vec::from_iter(before.iter().zip(&changes).map(with));
-                    self.emit_groups(&keys, &before, -1, output).await?;
+                    if !matches!(self, Self::TopN(_)) {
+                        self.emit_groups(&keys, &before, -1, output).await?;
+                    }
                     self.emit_groups(&keys, &after, 1, output).await?;
                 }
             }

@@ -7,9 +7,9 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use arrow::array::Int64Array;
+use arrow::array::{BooleanArray, Int64Array};
 use seamline_core::plan::{Ranking, SortKey};
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Result, batches};
 use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ use crate::output::Output;
 
 /// The winners are consulted only if the input has this many times their rows. In smaller groups most changes matter.
 const MIN_ROWS_PER_WINNER: u64 = 4;
+/// An update reads this many more rows of a group than it ranks, to take the places of winners that it retracts.
+const SPARE_ROWS: usize = 2;
 
 /// The rows of its input that rank `limit` or better in their key, each with its rank.
 #[derive(Serialize, Deserialize)]
@@ -139,6 +141,56 @@ impl TopN {
         self.heads_by(keys, input, output, rank).await
     }
 
+    /// Retracts the output of some groups, and emits it anew after their `changes`, which have passed its filters. Both come from
+    /// one reading of their heads. Returns which groups have lost too many rows for that: only their old output is dealt with.
+    pub(super) async fn update(
+        &self,
+        keys: &Sorted,
+        (before, changes): (&Located, &Found),
+        output: &mut Output<'_>,
+    ) -> Result<BooleanArray> {
+        let (depth, mut is_short) = (self.depth().saturating_add(SPARE_ROWS), Vec::with_capacity(keys.len()));
+        for some in batches::cut(before.bytes_by_key(depth), output.host.tuning.batch_bytes) {
+            if some.start > 0 {
+                tokio::task::yield_now().await;
+            }
+            let slice = (some.len() < keys.len()).then(|| before.slice(some.clone()));
+            let (before, changes) = (slice.as_ref().unwrap_or(before), changes.slice(some.clone()));
+            is_short.extend(self.update_batch(&keys.slice(some), (before, &changes), depth, output).await?);
+        }
+        Ok(is_short.into())
+    }
+
+    async fn update_batch(
+        &self,
+        keys: &Sorted,
+        (before, changes): (&Located, &Found),
+        depth: usize,
+        output: &mut Output<'_>,
+    ) -> Result<Vec<bool>> {
+        let rank = |group, order: &Rows, rows: &Changes, ranked: &mut _| self.rank(group, order, &rows.weights, ranked);
+        let (old, old_ranked, depth) = self.read_heads(keys, before, depth, output, rank).await?;
+        let (new, mut ranked) = (old.after(before.layout(), depth, changes, keys.len()), Vec::new());
+        let is_short = {
+            let partitions = new.partitions(keys);
+            let order = Rows::new(&partitions, &new.changes.columns, &self.order);
+            let is_short = |(old, new_rows): (Range<usize>, Range<usize>)| {
+                let first = ranked.len();
+                let is_short = !self.rank(new_rows, &order, &new.changes.weights, &mut ranked) && old.len() >= depth;
+                ranked.truncate(if is_short { first } else { ranked.len() });
+                is_short
+            };
+            Vec::from_iter(old.by_key(keys.len()).zip(new.by_key(keys.len())).map(is_short))
+        };
+        let new = Heads { rows: new.changes, ranked };
+        if let (Some(cutoffs), by @ [_, ..]) = (output.cutoffs, &self.order[..]) {
+            new.note_cutoffs(self.limit, GroupOrder { key: before.layout().key(), by }, cutoffs);
+        }
+        Heads { rows: old.changes, ranked: old_ranked }.emit(-1, output).await;
+        new.emit(1, output).await;
+        Ok(is_short)
+    }
+
     /// The heads of some groups, by `rank`, which is like [`Self::rank`].
     pub(super) async fn heads_by(
         &self,
@@ -147,7 +199,19 @@ impl TopN {
         output: &mut Output<'_>,
         rank: impl Fn(Range<usize>, &Rows, &Changes, &mut Vec<Ranked>) -> bool,
     ) -> Result<Heads> {
-        let mut depth = self.depth();
+        let (found, ranked, _) = self.read_heads(keys, input, self.depth(), output, rank).await?;
+        Ok(Heads { rows: found.changes, ranked })
+    }
+
+    /// The first `depth` rows of each group, or more if `rank` needs them; those that are in; and the depth that was read.
+    async fn read_heads(
+        &self,
+        keys: &Sorted,
+        input: &Located,
+        mut depth: usize,
+        output: &mut Output<'_>,
+        rank: impl Fn(Range<usize>, &Rows, &Changes, &mut Vec<Ranked>) -> bool,
+    ) -> Result<(Found, Vec<Ranked>, usize)> {
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
             output.meter.make_room(output.host, bytes, "the best rows of one group").await?;
@@ -161,7 +225,7 @@ impl TopN {
                 rank(group, &order, &found.changes, &mut ranked) || is_whole
             });
             if complete {
-                return Ok(Heads { rows: found.changes, ranked });
+                return Ok((found, ranked, depth));
             }
             depth = depth.saturating_mul(4);
         }

@@ -124,12 +124,6 @@ impl<'a> Column<'a> {
         if let (Values::Packed(integers), None) = (self.values, self.nulls) { Some(integers) } else { None }
     }
 
-    /// Its values, if they are packed strings without NULLs.
-    #[inline]
-    pub fn as_strings(&self) -> Option<Strings<'a>> {
-        if let (Values::PackedStrings(strings), None) = (self.values, self.nulls) { Some(strings) } else { None }
-    }
-
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))

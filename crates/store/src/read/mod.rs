@@ -11,6 +11,7 @@ pub mod small_keys;
 pub mod vector;
 
 mod backward;
+mod changed_heads;
 mod count;
 mod cuts;
 mod decoded;
