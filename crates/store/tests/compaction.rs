@@ -252,3 +252,49 @@ async fn a_fence_outlasts_retractions_whose_rows_are_in_a_run_that_is_not_merged
     assert_eq!(window.worker.state.most_runs(), 2, "the fence has been merged with the retractions alone");
     window.check().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merges_inputs_leave_the_memory_cache_although_their_objects_live_on() {
+    let mut worker = Worker::of_texts();
+    for step in 0..4 {
+        let idle = ArrangementId { index: 1 + step as u32, ..ID };
+        worker.state.create(idle, worker.state.trace(ID).layout().clone());
+        worker.append(idle, &random_texts(1_000, 100 + step, 1));
+        worker.commit(&random_texts(1_000, 100 + step, 1)).await;
+    }
+    let (cached, merged) = (worker.store.stats().memory_bytes, worker.state.trace(ID).bytes_in_bucket());
+    assert!(cached > 3 * merged, "the last commits name the inputs, and only {cached} bytes are cached");
+    for _ in 0..5 {
+        worker.commit(&texts([])).await;
+    }
+    let freed = cached - worker.store.stats().memory_bytes;
+    assert!((merged * 9 / 10..merged * 3 / 2).contains(&freed), "{freed} bytes were freed, for {merged} merged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tally_is_that_of_the_trace_through_appends_flushes_and_merges() {
+    let mut worker = Worker::of_texts();
+    let check = |state: &State| {
+        let (tally, trace) = (state.tally(ID), state.trace(ID));
+        assert_eq!((tally.rows, tally.unpacked_bytes), (trace.stored_rows(), trace.unpacked_bytes()));
+    };
+    for step in 0..20 {
+        worker.append(ID, &random_texts(100, 5, 1));
+        check(&worker.state);
+        worker.commit(&random_texts(step, 10, 1)).await;
+        check(&worker.state);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_falls_due_when_epochs_begin_to_read_an_arrangement_that_stays_as_it_is() {
+    let mut worker = Worker::of_texts();
+    worker.state.set_unread([ID].into());
+    for _ in 0..5 {
+        worker.commit(&random_texts(10, 10, 1)).await;
+    }
+    assert_eq!(worker.state.most_runs(), 5);
+    worker.state.set_unread(BTreeSet::new());
+    worker.commit(&texts([])).await;
+    assert_eq!(worker.state.most_runs(), 1);
+}

@@ -118,6 +118,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     };
     let _ = checkpoint.done.send(upload);
     objects.store.sweep(&held);
+    shared.replaced.age(&objects.store);
     Ok(())
 }
 

@@ -13,6 +13,7 @@ mod fuel;
 mod ingest;
 mod received;
 mod replace;
+mod replaced;
 mod stored;
 mod whole;
 mod writer;
@@ -38,6 +39,7 @@ pub use self::fuel::RunningEpoch;
 pub use self::ingest::{Bulk, RunWriter};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
+use self::replaced::Replaced;
 pub use self::stored::Tally;
 use self::stored::{Memo, StoredRuns, Version};
 use self::writer::Objects;
@@ -115,6 +117,7 @@ type Arrangements = BTreeMap<ArrangementId, Arc<Arrangement>>;
 struct Shared {
     objects: Objects,
     background: Pool,
+    replaced: Replaced,
     /// It is copied on write, so that checkpoints and merges take it as it stands for the price of a pointer.
     arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
@@ -222,6 +225,7 @@ impl State {
         let shared = Arc::new(Shared {
             objects: Objects::new(store, generation, worker, sizes, &background),
             background: background.clone(),
+            replaced: Replaced::new(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unread: Mutex::default(),

@@ -148,6 +148,11 @@ impl MemoryCache {
         resize(&self.others, bytes.saturating_sub(self.indexes.weight()));
     }
 
+    pub fn remove(&self, address: Address) -> Option<Part> {
+        let promoted = address.is_index().then(|| self.indexes.remove(&address.extent)).flatten();
+        self.others.remove(&address.extent).or(promoted).map(|(_, it)| it.part)
+    }
+
     /// Drops all that is cached of these objects.
     pub fn forget(&self, objects: &BTreeSet<ObjectName>) {
         for tier in [&self.indexes, &self.others].into_iter().filter(|_| !objects.is_empty()) {

@@ -465,6 +465,13 @@ impl Store {
         self.memory.insert(extent, part);
     }
 
+    /// Takes a segment out of the memory cache.
+    pub(crate) fn forget(&self, segment: Stored) {
+        if let Some(Part::Index(index)) = self.memory.remove(segment.root()) {
+            (0..index.len()).for_each(|block| _ = self.memory.remove(index.address(segment, block)));
+        }
+    }
+
     /// See [`Fetcher::fetch`].
     fn fetch(&self, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<'_> {
         let began = Instant::now();

@@ -74,7 +74,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
             prefetch(store, &traces).await;
-            let parts = traces.into_iter().zip(&slices).flat_map(|(trace, slice)| {
+            let parts = traces.iter().zip(&slices).flat_map(|(trace, slice)| {
                 let Slice { is_probed, is_truncated, .. } = *slice;
                 slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed, is_truncated })
             });
@@ -85,6 +85,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
                     for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?.as_chunks().0) {
                         slice.install(&mut arrangement.runs.lock(), written.clone());
                     }
+                    shared.replaced.add(&traces);
                 }
             }
             shared.stored.send_replace(());
