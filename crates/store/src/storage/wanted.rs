@@ -99,18 +99,18 @@ impl Wanted {
 
     /// Removes the segments of the runs that are only `old`, and adds those of the runs that are only `new`.
     fn replace_runs(&mut self, owner: WorkerIndex, old: &[Arc<Run>], new: &[Arc<Run>]) {
-        let mut runs = Vec::from_iter(old.iter().map(|run| (run, -1)).chain(new.iter().map(|run| (run, 1))));
-        runs.sort_unstable_by_key(|(run, _)| Arc::as_ptr(run));
-        for same in runs.chunk_by(|a, b| Arc::ptr_eq(a.0, b.0)) {
-            let change: isize = same.iter().map(|(_, change)| change).sum();
-            if change != 0 {
-                let partitions = &self.followed[&owner];
-                let needed = same[0].0.entries.iter().filter(|entry| entry.reached(partitions).next().is_some());
-                let segments = Vec::from_iter(needed.filter_map(|entry| entry.segment()));
-                let run_bytes = segments.iter().map(|segment| segment.extent.len).sum();
-                segments.into_iter().for_each(|segment| self.count(Candidate { run_bytes, segment, owner }, change));
-            }
+        let common = old.iter().zip(new).take_while(|(old, new)| Arc::ptr_eq(old, new)).count();
+        let (partitions, mut changes) = (&self.followed[&owner], Vec::new());
+        let mut runs = Vec::from_iter(old[common..].iter().map(|run| (run, -1)));
+        runs.extend(new[common..].iter().map(|run| (run, 1)));
+        for (run, change) in net(runs, |run| Arc::as_ptr(run)) {
+            let needed = run.entries.iter().filter(|entry| entry.reached(partitions).next().is_some());
+            let segments = Vec::from_iter(needed.filter_map(|entry| entry.segment()));
+            let run_bytes = segments.iter().map(|segment| segment.extent.len).sum();
+            changes.extend(segments.into_iter().map(|segment| (Candidate { run_bytes, segment, owner }, change)));
         }
+        // A delta that takes the place of others spells their runs out again, so the same run may come at a new address.
+        net(changes, |candidate| *candidate).into_iter().for_each(|(candidate, change)| self.count(candidate, change));
     }
 
     /// Changes the number of runs that list a candidate.
@@ -156,6 +156,18 @@ impl Wanted {
         self.objects.entry(candidate.segment.extent.object).or_default().0 -= 1;
         self.unconfirmed.remove(&candidate);
     }
+}
+
+/// Adds up the `changes` of each key, and leaves out those that come to nothing.
+fn net<T, K: Ord>(mut changes: Vec<(T, isize)>, key: impl Fn(&T) -> K) -> Vec<(T, isize)> {
+    changes.sort_unstable_by_key(|(item, _)| key(item));
+    changes.dedup_by(|(later, change), (first, sum)| {
+        let is_same = key(later) == key(first);
+        *sum += if is_same { *change } else { 0 };
+        is_same
+    });
+    changes.retain(|(_, sum)| *sum != 0);
+    changes
 }
 
 #[cfg(test)]
