@@ -4,20 +4,22 @@
 //! and sent once. Each arrangement then has just the numbers of its groups, with their weights and sums:
 //!
 //! ```text
-//!   keys | for each arrangement: its id, a count | numbers | weights | each sum
+//!   keys | for each arrangement: its id, a count, a length | numbers | weights | each sum
 //! ```
+//!
+//! Among many workers an arrangement has a row or two for each owner, so the id, the count and the length are varints.
 //!
 //! The owner sorts all senders' keys once too. No arrangement's own rows are ever compared, on either side.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryArray, Decimal128Array, Int64Array};
 use arrow::buffer::{OffsetBuffer, ScalarBuffer};
-use arrow::datatypes::{DataType, Decimal128Type, Int64Type, ToByteSlice};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use bytes::Bytes;
-use seamline_core::{Changes, Partition, RelationId, terms};
+use foldhash::HashMap;
+use seamline_core::{Changes, Partition, terms};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::consolidate::{add_terms, matters};
@@ -137,30 +139,36 @@ pub struct Bundler<T> {
     stretches: Vec<(T, Range<usize>, Vec<u8>)>,
     /// The size of the average key, once it is unpacked.
     key_bytes: usize,
+    /// Scratch space, for one arrangement's rows in one stretch.
+    body: Vec<u8>,
 }
+
+/// What comes before an arrangement's rows in a bundle: its id, their number, and their length in bytes.
+type Header = (ArrangementId, usize, usize);
 
 impl<T: PartialEq> Bundler<T> {
     /// One with no arrangement's rows yet.
     pub fn new(grouping: Grouping, owner: impl Fn(Partition) -> T) -> Self {
         let stretches = grouping.keys.stretches(owner).into_iter().map(|(owner, keys)| (owner, keys, Vec::new()));
         let key_bytes = grouping.keys.bytes() / grouping.keys.len().max(1);
-        Self { stretches: stretches.collect(), grouping, key_bytes }
+        Self { stretches: stretches.collect(), grouping, key_bytes, body: Vec::new() }
     }
 
     /// Adds some of the grouped `rows`, which rise, to an arrangement. `weights` has a value for every grouped row; each of `sums`
     /// has that too, or one for each of `rows`. Returns about how many bytes that comes to, once it is unpacked.
     pub fn add(&mut self, id: ArrangementId, rows: &[u32], weights: &ScalarBuffer<i64>, sums: &[ArrayRef]) -> usize {
         let (Totals { numbers, totals }, mut end) = (self.grouping.add_up(rows, weights, sums), 0);
+        let body = &mut self.body;
         for (_, keys, out) in &mut self.stretches {
             let start = end;
             end = order::gallop(start..numbers.len(), |at| (numbers[at] as usize) < keys.end);
             if start < end {
-                out.extend_from_slice([id.relation.0, id.index, (end - start) as u32, 0].to_byte_slice());
-                let body = out.len();
-                narrow::put(out, &numbers[start..end]);
-                put_totals(out, &totals, start..end);
-                let len = (out.len() - body) as u32;
-                out[body - size_of::<u32>()..body].copy_from_slice(len.to_byte_slice());
+                body.clear();
+                narrow::put(body, &numbers[start..end]);
+                put_totals(body, &totals, start..end);
+                let header: Header = (id, end - start, body.len());
+                *out = postcard::to_extend(&header, std::mem::take(out)).expect("writing to memory");
+                out.extend_from_slice(body);
             }
         }
         numbers.len() * (self.key_bytes + sums.len() * size_of::<i128>())
@@ -242,14 +250,14 @@ impl Bundle {
     ) -> impl Iterator<Item = (ArrangementId, Sorted)> {
         bundles.sort_by_key(|bundle| matches!(bundle.keys, Keys::Block(_)));
         let layout = layout_of(bundles[0].name).without_sums();
-        let (mut loose, mut unpacked, mut sections) = (Vec::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut loose, mut unpacked, mut sections) = (Vec::new(), Vec::new(), HashMap::<_, Vec<_>>::default());
         let mut key_count = 0;
         for bundle in &*bundles {
             let (offset, mut rest) = ((key_count as u32).wrapping_sub(bundle.first_number), &bundle.rows[..]);
             while !rest.is_empty() {
-                let [relation, index, count, len] = [(); 4].map(|()| take_u32(&mut rest));
-                let section = Section { offset, count: count as usize, bytes: take(&mut rest, len as usize) };
-                sections.entry(ArrangementId { relation: RelationId(relation), index }).or_default().push(section);
+                let ((id, count, len), after): (Header, _) = postcard::take_from_bytes(rest).expect("a whole bundle");
+                rest = after;
+                sections.entry(id).or_default().push(Section { offset, count, bytes: take(&mut rest, len) });
             }
             match &bundle.keys {
                 Keys::Loose(keys, count) => {
@@ -266,6 +274,8 @@ impl Bundle {
         unpacked.iter().for_each(|keys| partitions.extend(keys.partitions()));
         let keys = Changes::concat([&keys].into_iter().chain(unpacked.iter().map(Sorted::changes)));
         let mut grouping = Grouping::in_partitions(&layout, &partitions, &keys);
+        let mut sections = Vec::from_iter(sections);
+        sections.sort_unstable_by_key(|(id, _)| *id);
         sections.into_iter().map(move |(id, sections)| (id, grouping.merge(layout_of(id), sections)))
     }
 }
@@ -340,5 +350,30 @@ fn take_sums(sections: &mut [Section], data_type: &DataType, weights: &ScalarBuf
             sections.iter_mut().for_each(|it| narrow::take(&mut it.bytes, it.count, &mut sums, |sum| sum));
             Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::RelationId;
+
+    use super::*;
+
+    #[test]
+    fn a_view_with_one_row_for_an_owner_costs_it_about_a_dozen_bytes() {
+        let (views, owners) = (500, 120);
+        let layout = Arc::new(Layout::new(vec![DataType::Int64], &[0], &[]));
+        let keys = Arc::new(Int64Array::from_iter_values(0..100));
+        let rows = Changes { columns: vec![keys], weights: vec![1; 100].into() };
+        let mut bundler = Bundler::new(Grouping::new(&layout, &rows, owners), |partition| partition);
+        let id = |view| ArrangementId { relation: RelationId(view), index: 2 };
+        (0..views).for_each(|view| _ = bundler.add(id(view), &[view % 100], &rows.weights, &[]));
+        let bundles = Vec::from_iter(bundler.finish(id(0)).into_iter().map(|(_, bundle)| bundle));
+        let bytes = postcard::to_stdvec(&bundles).unwrap().len();
+        assert!(bytes < 12 * views as usize, "{bytes} bytes");
+
+        let merged = Vec::from_iter(Bundle::merge(&mut { bundles }, |_| &layout));
+        let key_of = |view: u32| Sorted::new(&layout, &rows.take(&vec![view % 100].into()), owners);
+        assert_eq!(merged, Vec::from_iter((0..views).map(|view| (id(view), key_of(view)))));
     }
 }
