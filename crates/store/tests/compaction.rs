@@ -298,3 +298,19 @@ async fn a_merge_falls_due_when_epochs_begin_to_read_an_arrangement_that_stays_a
     worker.commit(&texts([])).await;
     assert_eq!(worker.state.most_runs(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_comes_after_idle_commits_is_in_the_next_manifest() {
+    let (mut worker, mut rows) = (Worker::of_texts(), 0);
+    for step in 0..40 {
+        let changes = texts((step % 4 == 0).then(|| (step, String::new(), 1)));
+        rows += changes.len() as u64;
+        worker.append(ID, &changes);
+        let upload = worker.state.checkpoint(Default::default(), Vec::new()).await.unwrap();
+        let reader = Store::new(worker.store.bucket().clone(), None).unwrap();
+        let listed = reader.manifest(upload.manifest).await.unwrap().traces[&ID].clone();
+        assert_eq!(listed.net_rows(), rows);
+        assert!(listed.objects().all(|object| upload.held.contains(&object)));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -182,3 +182,27 @@ fn counts_through_a_filter_are_right_on_a_shared_index_even_if_the_groups_are_no
         assert!(cluster.catalog.views().any(|(_, view)| view.shared().next().is_some()));
     });
 }
+
+#[test]
+fn a_top_n_refills_a_group_that_loses_any_number_of_its_first_rows() {
+    for_seeds(6, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(3, &[0]);
+        // Twelve groups, in which rows tie in pairs.
+        let row = |group: i64, place: i64| vec![Some(100 * group + place), Some(group), Some(place / 2)];
+        cluster.put(table, (0..12).flat_map(|group| (10..40).map(move |place| (row(group, place), false))).collect());
+        for ranking in [Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank] {
+            let input = Box::new(Plan::Scan { relation: table, columns: vec![0, 1, 2] });
+            let order = vec![SortKey::ascending(2)];
+            let plan = Plan::TopN { has_many_rows: false, input, keys: vec![1], order, ranking, limit: 3 };
+            cluster.create_view(plan, None, Placement::Owner);
+        }
+        cluster.finish_backfills().await;
+        for turn in 0..3 {
+            let lost = |group| (0..group).map(move |place| (row(group, 10 + turn * group + place), true));
+            let added = |group| (row(group, [0, 50, 90][(group + turn) as usize % 3] + turn), false);
+            cluster.put(table, (0..12).flat_map(lost).chain((0..12).map(added)).collect());
+            cluster.commit().await;
+        }
+    });
+}
