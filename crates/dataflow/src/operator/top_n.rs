@@ -142,7 +142,8 @@ impl TopN {
     }
 
     /// Retracts the output of some groups, and emits it anew after their `changes`, which have passed its filters. Both come from
-    /// one reading of their heads. Returns which groups have lost too many rows for that: only their old output is dealt with.
+    /// one reading of their heads. Returns the groups whose new output is left to the caller: those that have lost too many rows
+    /// for that, and those whose heads or changes are too large to hold twice.
     pub(super) async fn update(
         &self,
         keys: &Sorted,
@@ -150,13 +151,20 @@ impl TopN {
         output: &mut Output<'_>,
     ) -> Result<BooleanArray> {
         let (depth, mut is_short) = (self.depth().saturating_add(SPARE_ROWS), Vec::with_capacity(keys.len()));
-        for some in batches::cut(before.bytes_by_key(depth), output.host.tuning.batch_bytes) {
+        let (sizes, max_bytes) = (before.bytes_by_key(depth), output.host.tuning.batch_bytes);
+        for some in batches::cut(sizes.iter().copied(), max_bytes) {
             if some.start > 0 {
                 tokio::task::yield_now().await;
             }
             let slice = (some.len() < keys.len()).then(|| before.slice(some.clone()));
-            let (before, changes) = (slice.as_ref().unwrap_or(before), changes.slice(some.clone()));
-            is_short.extend(self.update_batch(&keys.slice(some), (before, &changes), depth, output).await?);
+            let (keys, before) = (keys.slice(some.clone()), slice.as_ref().unwrap_or(before));
+            let changes = changes.slice(some.clone());
+            if sizes[some.start] <= max_bytes && changes.changes.bytes() <= max_bytes {
+                is_short.extend(self.update_batch(&keys, (before, &changes), depth, output).await?);
+            } else {
+                self.heads(&keys, before, output).await?.emit(-1, output).await;
+                is_short.resize(some.end, true);
+            }
         }
         Ok(is_short.into())
     }

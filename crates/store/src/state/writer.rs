@@ -46,8 +46,10 @@ const ALIKE_GROWTH: usize = 4;
 /// How many times smaller a block may be that is made for lookups from the disk, and the least that it has for each column.
 const SMALL_BLOCK_DIVISOR: usize = 4;
 const MIN_BLOCK_BYTES_PER_COLUMN: usize = 512;
-/// A trace of up to a segment's bytes over this is merged at once by its writer. A task of its own would cost it as much again.
-const SMALL_TRACE_DIVISOR: usize = 8;
+/// A trace of up to a segment's bytes over this is read [whole](super::whole).
+const SMALL_TRACE_DIVISOR: usize = 4;
+/// One of up to a segment's bytes over this is merged at once by its writer, as a task of its own would cost a large part of that.
+const TINY_TRACE_DIVISOR: usize = 128;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -203,27 +205,44 @@ impl Writer<'_> {
         let pool = Pool::current();
         let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
         let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
+        let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
         for (index, Input { trace, mut range, is_probed, is_truncated }) in parts.into_iter().enumerate() {
             if range.is_empty() {
                 continue;
             }
-            let (layout, is_whole) = (&trace.layout, range == Key::everything());
-            let block_bytes = block_bytes(&self.objects.sizes, layout, is_beyond_memory);
-            let is_small = || trace.whole_bytes() <= segment_bytes / SMALL_TRACE_DIVISOR;
-            let only_segment = match trace.as_block().filter(|it| is_whole && it.bytes().len() <= 2 * block_bytes) {
-                Some(block) => Some(Segment::of_block(layout, block.clone())),
-                None if is_whole && !is_truncated && self.errand != Errand::FueledMerge && is_small() => {
-                    let picks = retry(|| trace.whole(store)).await?;
-                    tokio::task::coop::consume_budget().await;
-                    Some(Segment::pack(layout, &unpack_to_repack(layout, &picks), block_bytes, is_probed))
-                }
-                None => None,
-            };
-            if let Some(segment) = only_segment {
-                segment.into_iter().for_each(|segment| self.append(layout, segment, &mut runs[index], 0));
+            let (is_whole, is_vital) = (range == Key::everything(), trace.layout.is_vital());
+            let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
+            if let Some(block) = trace.as_block().filter(|it| is_whole && it.bytes().len() <= 2 * block_bytes) {
+                let segment = Segment::of_block(&trace.layout, block.clone());
+                segment.into_iter().for_each(|segment| self.append(&trace.layout, segment, &mut runs[index], 0));
                 runs[index].last_row = None;
-                self.close_object_if_full(layout.is_vital()).await?;
+                self.close_object_if_full(is_vital).await?;
+                continue;
+            }
+            if is_whole
+                && !is_truncated
+                && self.errand != Errand::FueledMerge
+                && let bytes = trace.whole_bytes()
+                && bytes <= segment_bytes / SMALL_TRACE_DIVISOR
+            {
+                let (picks, layout) = (retry(|| trace.whole(store)).await?, trace.layout.clone());
+                let merge = async move {
+                    Ok(Segment::pack(&layout, &unpack_to_repack(&layout, &picks), block_bytes, is_probed))
+                };
+                let task = if bytes <= segment_bytes / TINY_TRACE_DIVISOR { Box::pin(merge) } else { pool.run(merge) };
+                merging.push_back(Merging {
+                    index,
+                    is_last: true,
+                    bytes,
+                    layout: trace.layout,
+                    distinct_bytes: 0,
+                    task,
+                });
+                while merging.len() >= most {
+                    self.append_next(&mut merging, &mut runs).await?;
+                }
+                tokio::task::coop::consume_budget().await;
                 continue;
             }
             let segment_rows = trace.rows_in(segment_bytes);
@@ -258,7 +277,6 @@ impl Writer<'_> {
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
                 let (task, layout) = (pool.run(merge), trace.layout.clone());
                 merging.push_back(Merging { index, is_last: range.is_empty(), bytes, layout, distinct_bytes, task });
-                let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
                 // A large page is finished within its turn, so the next is not even read meanwhile.
                 let max_bytes = if is_large { 0 } else { 2 * most * segment_bytes };
                 while merging.len() >= most || merging.iter().map(|it| it.bytes).sum::<usize>() > max_bytes {
