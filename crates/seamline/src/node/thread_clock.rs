@@ -28,12 +28,11 @@ impl Clock {
     }
 }
 
-/// How long the calling thread has been running on a processor.
+/// About how long the calling thread has been running on a processor.
 pub fn processor_time() -> Duration {
     thread_local!(static CLOCK: Cell<Clock> = Cell::default());
-    let exact = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default();
     let mut clock = CLOCK.get();
-    let time = clock.read(Instant::now(), exact);
+    let time = clock.read(Instant::now(), super::process::processor_time);
     CLOCK.set(clock);
     time
 }

@@ -133,6 +133,63 @@ async fn the_first_rows_of_several_runs_are_those_of_their_sum_whatever_leads_th
 }
 
 #[tokio::test]
+async fn keys_with_nulls_in_any_column_find_just_their_rows() {
+    let keys: Keys = |numbers| {
+        let text = |it: &i64| (it % 5 != 0).then(|| (it % 40).to_string());
+        let texts = Arc::new(StringArray::from_iter(numbers.iter().map(text)));
+        vec![
+            integers(numbers, |it| (it % 3 != 0).then_some(it % 30)),
+            texts,
+            integers(numbers, |it| (it % 4 != 0).then_some(0)),
+        ]
+    };
+    let value = |it: i64| ((it % 3 != 0).then_some(it % 30), (it % 5 != 0).then_some(it % 40), it % 4 != 0);
+    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
+    for partitions in [1, 4, 300] {
+        let numbers = Vec::from_iter((0..150).map(|_| rng.random_range(0..120)));
+        let (layout, all) = rows(keys, &numbers, 1);
+        let all = Sorted::new(&layout, all.changes(), partitions);
+        let trace = stored(&store, &(layout.clone(), all), 100, 100).await;
+        for count in [1, 7, 500] {
+            let wanted = Vec::from_iter((0..count).map(|_| rng.random_range(0..120)));
+            let probes = Sorted::new(&layout, rows(keys, &wanted, 1).1.changes(), partitions).keys(&layout);
+            let found = trace.lookup(&store, &probes).await.unwrap();
+            let places = found.changes.columns[3].as_any().downcast_ref::<Int64Array>().unwrap().values();
+            let is_wanted = |&place: &i64| wanted.iter().any(|&it| value(it) == value(numbers[place as usize]));
+            assert_eq!(BTreeSet::from_iter(places.iter().copied()), (0..150).filter(is_wanted).collect());
+            assert_eq!(found.changes.columns[..3], probes.changes().take(&found.keys.into()).columns);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_first_rows_after_changes_follow_from_those_before() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
+    let layout = Layout::new(vec![arrow::datatypes::DataType::Int64; 2], &[0], &[]);
+    let sorted = |numbers: &[i64], weights: Vec<i64>| {
+        let columns = vec![integers(numbers, |it| Some(it % 10)), integers(numbers, |it| Some(it / 10))];
+        Sorted::new(&layout, &Changes { columns, weights: weights.into() }, 3)
+    };
+    for depth in (1..8).cycle().take(100) {
+        let (old, new): (Vec<_>, Vec<_>) = (0..120).partition(|_| rng.random());
+        let before = Trace::empty(Arc::new(layout.clone())).with(&sorted(&old, vec![1; old.len()]));
+        let changed = Vec::from_iter(old.iter().chain(&new).copied().filter(|_| rng.random_bool(0.3)));
+        let changes = sorted(&changed, changed.iter().map(|it| if old.contains(it) { -1 } else { 1 }).collect());
+        let (keys, by_key) = Found::of(&layout, &changes);
+        let first = before.locate(&store, &keys).await.unwrap().first(depth).await.unwrap();
+        let known = first.after(&layout, depth, &by_key, keys.len());
+        let all = before.with(&changes).lookup(&store, &keys).await.unwrap();
+        let value = |of: &Found, row| of.changes.columns[1].as_any().downcast_ref::<Int64Array>().unwrap().value(row);
+        let limit =
+            |rows: std::ops::Range<usize>| if rows.len() < depth { i64::MAX } else { value(&first, rows.end - 1) };
+        let limits = Vec::from_iter(first.by_key(keys.len()).map(limit));
+        let is_known = (0..all.keys.len()).map(|row| value(&all, row) <= limits[all.keys[row] as usize]).collect();
+        let expected = all.filter(&is_known);
+        assert_eq!((known.keys, known.changes), (expected.keys, expected.changes));
+    }
+}
+
+#[tokio::test]
 async fn a_restarted_store_finds_a_wide_row_among_twenty_runs_in_three_reads_and_no_fetch() {
     for keys in [PLAIN, URLS] {
         let (bucket, folder, mut runs) = (bucket(), tempfile::tempdir().unwrap(), Vec::new());
@@ -440,61 +497,4 @@ async fn texts_that_are_merged_by_their_codes_are_stored_like_any_others() {
         2_736_338_715,
         "raise the version, unless only a choice of encodings changed"
     );
-}
-
-#[tokio::test]
-async fn keys_with_nulls_in_any_column_find_just_their_rows() {
-    let keys: Keys = |numbers| {
-        let text = |it: &i64| (it % 5 != 0).then(|| (it % 40).to_string());
-        let texts = Arc::new(StringArray::from_iter(numbers.iter().map(text)));
-        vec![
-            integers(numbers, |it| (it % 3 != 0).then_some(it % 30)),
-            texts,
-            integers(numbers, |it| (it % 4 != 0).then_some(0)),
-        ]
-    };
-    let value = |it: i64| ((it % 3 != 0).then_some(it % 30), (it % 5 != 0).then_some(it % 40), it % 4 != 0);
-    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
-    for partitions in [1, 4, 300] {
-        let numbers = Vec::from_iter((0..150).map(|_| rng.random_range(0..120)));
-        let (layout, all) = rows(keys, &numbers, 1);
-        let all = Sorted::new(&layout, all.changes(), partitions);
-        let trace = stored(&store, &(layout.clone(), all), 100, 100).await;
-        for count in [1, 7, 500] {
-            let wanted = Vec::from_iter((0..count).map(|_| rng.random_range(0..120)));
-            let probes = Sorted::new(&layout, rows(keys, &wanted, 1).1.changes(), partitions).keys(&layout);
-            let found = trace.lookup(&store, &probes).await.unwrap();
-            let places = found.changes.columns[3].as_any().downcast_ref::<Int64Array>().unwrap().values();
-            let is_wanted = |&place: &i64| wanted.iter().any(|&it| value(it) == value(numbers[place as usize]));
-            assert_eq!(BTreeSet::from_iter(places.iter().copied()), (0..150).filter(is_wanted).collect());
-            assert_eq!(found.changes.columns[..3], probes.changes().take(&found.keys.into()).columns);
-        }
-    }
-}
-
-#[tokio::test]
-async fn the_first_rows_after_changes_follow_from_those_before() {
-    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
-    let layout = Layout::new(vec![arrow::datatypes::DataType::Int64; 2], &[0], &[]);
-    let sorted = |numbers: &[i64], weights: Vec<i64>| {
-        let columns = vec![integers(numbers, |it| Some(it % 10)), integers(numbers, |it| Some(it / 10))];
-        Sorted::new(&layout, &Changes { columns, weights: weights.into() }, 3)
-    };
-    for depth in (1..8).cycle().take(100) {
-        let (old, new): (Vec<_>, Vec<_>) = (0..120).partition(|_| rng.random());
-        let before = Trace::empty(Arc::new(layout.clone())).with(&sorted(&old, vec![1; old.len()]));
-        let changed = Vec::from_iter(old.iter().chain(&new).copied().filter(|_| rng.random_bool(0.3)));
-        let changes = sorted(&changed, changed.iter().map(|it| if old.contains(it) { -1 } else { 1 }).collect());
-        let (keys, by_key) = Found::of(&layout, &changes);
-        let first = before.locate(&store, &keys).await.unwrap().first(depth).await.unwrap();
-        let known = first.after(&layout, depth, &by_key, keys.len());
-        let all = before.with(&changes).lookup(&store, &keys).await.unwrap();
-        let value = |of: &Found, row| of.changes.columns[1].as_any().downcast_ref::<Int64Array>().unwrap().value(row);
-        let limit =
-            |rows: std::ops::Range<usize>| if rows.len() < depth { i64::MAX } else { value(&first, rows.end - 1) };
-        let limits = Vec::from_iter(first.by_key(keys.len()).map(limit));
-        let is_known = (0..all.keys.len()).map(|row| value(&all, row) <= limits[all.keys[row] as usize]).collect();
-        let expected = all.filter(&is_known);
-        assert_eq!((known.keys, known.changes), (expected.keys, expected.changes));
-    }
 }
