@@ -51,6 +51,7 @@ pub use executor::{Class, Executor, Pool, Threads};
 pub use layout::Layout;
 pub use order::{Key, Rows, Sorting, sort};
 pub use read::filter::RuntimeFilter;
+pub use read::local_index::{Indexed, KeyHash, LocalIndex, Unindexed};
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::neighbours::{Direction, StoredRow, Walk};

@@ -1,4 +1,4 @@
-//! Finding the rows of a large arrangement that have some join keys, without an index on those keys.
+//! Finding the rows of a large arrangement that have some join keys, where no [index](super::indexes) has them.
 //!
 //! A *rescan* unpacks just the key's columns, tests them against a bitmap or a hash table, and unpacks the other columns only
 //! for the rows that match. It costs a nanosecond or two for each row, however few match. So the views that need one of the
@@ -20,6 +20,7 @@ use crate::scalar::Scalar;
 const WIDENING_ROWS: usize = 256;
 
 /// A search of `trace` for the rows whose `key` is among some values.
+#[derive(Clone, Copy)]
 pub(crate) struct Rescan<'a> {
     pub store: &'a Store,
     pub compiler: &'a dyn Compiler,
@@ -71,17 +72,24 @@ impl Rescan<'_> {
 
     /// Which of `rows` may have one of `keys`. Those whose key can't be evaluated here are left to the probe, which tests all again.
     fn test(&self, rows: &Changes, keys: &HashTable) -> BooleanBuffer {
-        let test = |rows: &Changes| match self.key.iter().map(|it| it.evaluate(self.compiler, rows)).collect() {
-            Ok(columns) => keys.contains(&Changes { columns, weights: rows.weights.clone() }),
-            Err(_) => BooleanBuffer::new_set(rows.len()),
-        };
-        if !self.key.iter().any(Scalar::may_widen) {
-            return test(rows);
-        }
         let mut matches = BooleanBufferBuilder::new(rows.len());
-        for start in (0..rows.len()).step_by(WIDENING_ROWS) {
-            matches.append_buffer(&test(&rows.slice(start..rows.len().min(start + WIDENING_ROWS))));
+        for (len, own) in evaluate_in_parts(self.key, self.compiler, rows) {
+            matches.append_buffer(&own.map_or_else(|_| BooleanBuffer::new_set(len), |own| keys.contains(&own)));
         }
         matches.finish()
     }
+}
+
+/// The `key` of some `rows`, a part at a time, each with its number of rows.
+pub(super) fn evaluate_in_parts(
+    key: &[Scalar],
+    compiler: &dyn Compiler,
+    rows: &Changes,
+) -> impl Iterator<Item = (usize, Result<Changes>)> {
+    let step = if key.iter().any(Scalar::may_widen) { WIDENING_ROWS } else { rows.len().max(1) };
+    (0..rows.len()).step_by(step).map(move |start| {
+        let part = rows.slice(start..rows.len().min(start + step));
+        let columns = key.iter().map(|value| value.evaluate(compiler, &part)).collect::<Result<_>>();
+        (part.len(), columns.map(|columns| Changes { columns, weights: part.weights }))
+    })
 }

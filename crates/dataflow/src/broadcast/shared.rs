@@ -70,8 +70,10 @@ impl SharedRescans {
     pub fn ask(&self, rescan: &Rescan, range: &Range<Key>, values: &Changes, columns: &[usize]) -> Option<Share> {
         self.undecided.lock().as_ref()?;
         let mut passes = self.round.passes.lock();
-        let known =
-            passes.iter().filter_map(Weak::upgrade).find(|it| it.range == *range && it.trace.is_same(rescan.trace));
+        let known = passes
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|it| it.range == *range && it.trace.has_same_segments(rescan.trace));
         let pass = known.unwrap_or_else(|| {
             let (trace, range) = (rescan.trace.clone(), range.clone());
             let pass = Arc::new(Pass { trace, range, requests: Mutex::default(), found: OnceCell::new() });

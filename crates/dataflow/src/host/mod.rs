@@ -17,7 +17,7 @@ use seamline_core::Result;
 use seamline_core::cancel::Cancel;
 use seamline_core::expr::Compiler;
 use seamline_core::memory::Account;
-use seamline_store::{Pool, Sizes, Store};
+use seamline_store::{Pool, Sizes, Store, Trace};
 
 use crate::{Broadcasts, Pages, Spending, TableCosts};
 
@@ -101,7 +101,7 @@ pub struct Tuning {
     pub timeout: Duration,
     /// How long a flow's scans may wait for the bucket in an epoch.
     pub max_scan_wait: Duration,
-    /// How long an epoch's rescans for broadcast joins may take, before views are built again without those joins.
+    /// How long a rescan for a broadcast join may be expected to take, before its view is built again without that join.
     pub max_rescan: Duration,
     /// The most that one epoch's DML statements may change on one worker, as old rows and new.
     pub dml_bytes: usize,
@@ -138,6 +138,11 @@ impl Tuning {
     /// The rows that a scan takes through its transforms at a time: few enough to stay in the CPU's cache.
     pub(crate) fn vector_rows(&self) -> usize {
         (self.batch_rows / 16).max(4)
+    }
+
+    /// The rows of `trace` that make a batch.
+    pub(crate) fn page_rows(&self, trace: &Trace) -> usize {
+        self.batch_rows.min(trace.rows_in(self.batch_bytes))
     }
 
     /// The rows that a step keeps of each group of a truncation that asks for this `reserve`. Only tests' batches are smaller.

@@ -16,6 +16,7 @@ mod reduce;
 mod region;
 mod scan;
 mod small_groups;
+mod snowflake;
 mod top_n;
 mod truncated;
 mod window;

@@ -9,8 +9,8 @@
 //! F(l, R1'..Rn')   +   for each Ri that changed:   F(L, R1..Ri', ..Rn') - F(L, R1..Ri, Ri+1'..Rn')
 //! ```
 //!
-//! Each of those differences is zero but for the rows of `L` that reach a changed key of `Ri`. Nothing is stored by that
-//! key, so they are found by a [`Rescan`]. An inner join is linear in `Ri`, so its difference takes one pass and not two:
+//! Each of those differences is zero but for the rows of `L` that reach a changed key of `Ri`. They are found through a
+//! [`LocalIndex`], and where that lacks them by a [`Rescan`]. An inner join is linear in `Ri`, so its difference takes one pass and not two:
 //! `F(L, R1..ri, Ri+1'..Rn')`, with the changes `ri` in the place of `Ri`. The errors that a row meets before the probe of `Ri`
 //! don't depend on `Ri`, and so are no part of either form.
 
@@ -25,15 +25,16 @@ use parking_lot::Mutex;
 use seamline_core::expr::Expr;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Found, Key, Page, Sorted, Store, Trace};
+use seamline_store::{ArrangementId, Cut, Found, Indexed, Key, LocalIndex, Page, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::Update;
 use super::scan::emit_page;
+use super::snowflake::Link;
 use crate::Host;
-use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE};
+use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE, Search};
 use crate::host::meter::{Cost, Meter};
-use crate::output::{Output, ProbeId, ProbeInputs};
+use crate::output::{Output, ProbeId, ProbeInputs, Sink};
 use crate::scalar::Scalar;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -53,8 +54,8 @@ pub(crate) struct Pipeline {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probed {
     pub id: ProbeId,
-    /// Its key, as functions of the first input that can't fail, if it is such. If not, a rescan must run every row through
-    /// the transforms before the probe.
+    /// Its key, as functions of the first input that can't fail, if it is such. If not, and if no [`Link`] leads to such a key,
+    /// a rescan must run every row through the transforms before the probe.
     pub key: Option<Vec<Scalar>>,
     pub kind: JoinKind,
     /// Whether it asks only if a key has any rows.
@@ -128,41 +129,78 @@ impl Pipeline {
         let mut changed = Vec::new();
         for (index, probe) in self.probes.iter().enumerate().filter(|(index, _)| !right_changes[*index].is_empty()) {
             let keys = probe.changed_keys(host, &old[index], &right_changes[index]).await?;
-            changed.extend((!keys.is_empty()).then_some((index, keys)));
+            let (key, values) = timed(host, self.search_for(index, &keys, old, (host, output.sinks))).await?;
+            changed.extend((!values.is_empty()).then_some((index, keys, key, values)));
         }
-        let (store, compiler) = (&host.store, &*host.compiler);
-        let page_rows = host.tuning.batch_rows.min(left.rows_in(host.tuning.batch_bytes));
-        let rescan = |index: usize| {
-            Some(Rescan { store, compiler, trace: left, key: self.probes[index].key.as_deref()?, page_rows })
-        };
+        let (store, compiler, page_rows) = (&host.store, &*host.compiler, host.tuning.page_rows(left));
         let ranges = region.clip(&Key::everything());
-        let share = |(index, keys): &(usize, Changes)| {
-            let [range] = &ranges[..] else { return None };
-            host.broadcasts.rescans.as_ref()?.ask(&rescan(*index)?, range, keys, &self.columns)
+        let (indexes, is_ready) = (&host.broadcasts.indexes, host.broadcasts.rent.is_some());
+        let split = |key: Option<&[Scalar]>, range| match key {
+            Some(key) => indexes.split((left, range), (key, &self.columns), is_ready),
+            None => (Vec::new(), left.clone()),
         };
-        let shared = Vec::from_iter(changed.iter().map(share));
+        let mut searches = Vec::new();
+        for &(_, _, key, ref values) in &changed {
+            let rescan = key.map(|key| Rescan { store, compiler, trace: left, key, page_rows });
+            let parts = Vec::from_iter(ranges.iter().map(|range| split(key, range)));
+            let shared = match (&host.broadcasts.rescans, rescan, &ranges[..]) {
+                (Some(rescans), Some(rescan), [range]) => {
+                    rescans.ask(&Rescan { trace: &parts[0].1, ..rescan }, range, values, &self.columns)
+                }
+                _ => None,
+            };
+            searches.push((rescan, parts, shared));
+        }
         host.broadcasts.rescans.iter().for_each(|rescans| rescans.decide());
 
         for part in changes[0].iter().map(|part| region.select(left.layout(), part)) {
             output.emit_probing(part.changes(), &self.probed(host, new.iter(), part.len())).await?;
         }
-        for ((index, keys), shared) in changed.into_iter().zip(shared) {
-            let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
+        for ((index, keys, _, values), (rescan, parts, shared)) in changed.into_iter().zip(searches) {
+            let table = |keys: &Changes| Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
+            let keys = table(&keys);
+            let values = if self.probes[index].key.is_some() { keys.clone() } else { table(&values) };
             let changes = old[index].blank().with(&right_changes[index]);
-            let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };
-            let max_bytes = host.tuning.broadcast_bytes();
-            if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
-                && let Some(found) = timed(host, shared.rows(&rescan, max_bytes)).await?
-            {
-                let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.keys));
-                difference.emit_all(own.collect(), output).await?;
-                continue;
-            }
-            for range in ranges.clone() {
-                difference.emit_range(left, range, rescan(index), page_rows, output).await?;
+            let difference =
+                Difference { pipeline: self, old, new: &new, index, changes, keys, rescan, values, page_rows };
+            for (range, (indexed, rest)) in ranges.iter().zip(parts) {
+                difference.emit_indexed(&indexed, range, output).await?;
+                if let Some((shared, rescan)) = shared.as_ref().zip(rescan)
+                    && let Some(found) = timed(host, shared.rows(&rescan, host.tuning.broadcast_bytes())).await?
+                {
+                    let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.values));
+                    difference.emit_all(own.collect(), output).await?;
+                    continue;
+                }
+                difference.emit_range(&rest, range.clone(), output).await?;
             }
         }
         Ok(())
+    }
+
+    /// A key of the first input, unless none is known, and its values in all rows that reach these `keys` of the probe at `index`.
+    async fn search_for(
+        &self,
+        mut index: usize,
+        keys: &Changes,
+        inputs: &[Trace],
+        (host, sinks): (&Host, &[Sink]),
+    ) -> Result<(Option<&[Scalar]>, Changes)> {
+        let mut values = keys.clone();
+        while self.probes[index].key.is_none()
+            && !values.is_empty()
+            && let Some(link) = Link::of(sinks, self.probes[index].id)
+        {
+            index = self.probes[..index].iter().position(|it| it.id == link.from).expect("an earlier probe");
+            values = link.keys_before(host, &inputs[index], &values).await?;
+        }
+        Ok((self.probes[index].key.as_deref(), values))
+    }
+
+    /// What its updates search its first input by, which is `scanned`.
+    pub fn searches(&self, scanned: ArrangementId) -> impl Iterator<Item = Search<'_>> + Clone {
+        let keys = self.probes.iter().filter_map(|probe| probe.key.as_deref());
+        keys.map(move |key| Search { scanned, key, columns: &self.columns })
     }
 
     /// The probes' inputs, given a trace for each, and about how many `rows` will be probed.
@@ -202,22 +240,43 @@ struct Difference<'a> {
     index: usize,
     changes: Trace,
     keys: Arc<HashTable>,
+    /// The search for the rows that reach those keys, unless only the transforms can tell; and what it looks for.
+    rescan: Option<Rescan<'a>>,
+    values: Arc<HashTable>,
+    page_rows: usize,
 }
 
 impl Difference<'_> {
-    /// Emits its part for a range of the first input.
-    async fn emit_range(
-        &self,
-        left: &Trace,
-        mut range: Range<Key>,
-        rescan: Option<Rescan<'_>>,
-        page_rows: usize,
-        output: &mut Output<'_>,
-    ) -> Result<()> {
+    /// Emits its part for the rows of a `range` of the first input that are in the fragments of an index.
+    async fn emit_indexed(&self, parts: &[Indexed<'_>], range: &Range<Key>, output: &mut Output<'_>) -> Result<()> {
+        let (Some(rescan), [_, ..]) = (self.rescan, parts) else { return Ok(()) };
+        let (host, columns) = (output.host, &self.pipeline.columns[..]);
+        let (hashes, max_bytes) =
+            (BTreeSet::from_iter(LocalIndex::hashes(&self.values.rows)), host.tuning.batch_bytes / 4);
+        let (hashes, mut found) = (Vec::from_iter(hashes), Vec::new());
+        for part in parts {
+            let Some(mut batches) = timed(host, part.rows(&host.store, &hashes, (columns, max_bytes))).await else {
+                self.emit_range(&part.trace(), range.clone(), output).await?;
+                continue;
+            };
+            let mut next = || batches.next().map(|rows| rescan.matching(&rows, columns, &self.values));
+            while let Some(rows) = timed(host, async { next() }).await {
+                found.push(rows);
+                if found.iter().map(Changes::bytes).sum::<usize>() >= max_bytes {
+                    self.emit_all(std::mem::take(&mut found), output).await?;
+                }
+            }
+        }
+        self.emit_all(found, output).await
+    }
+
+    /// Emits its part for a range of `left`, which is the first input or some of that.
+    async fn emit_range(&self, left: &Trace, mut range: Range<Key>, output: &mut Output<'_>) -> Result<()> {
+        let (rescan, page_rows) = (self.rescan.map(|rescan| Rescan { trace: left, ..rescan }), self.page_rows);
         let (columns, mut found) = (&self.pipeline.columns, Vec::new());
         while !range.is_empty() {
             found.extend(match &rescan {
-                Some(rescan) => timed(output.host, rescan.next(&mut range, &self.keys, columns)).await?,
+                Some(rescan) => timed(output.host, rescan.next(&mut range, &self.values, columns)).await?,
                 None => {
                     let page = left.page(&output.host.store, &range, page_rows, Cut::Anywhere).await?;
                     range.start = page.end.clone();

@@ -121,7 +121,7 @@ pub(crate) struct Output<'a> {
     /// How many rows have got past [`ProbeInputs::only`].
     pub rows_with_changed_keys: usize,
     pub truncators: Truncators,
-    sinks: &'a [Sink],
+    pub sinks: &'a [Sink],
     errors_target: &'a Target,
     ownership: &'a Ownership,
     /// One for each sink.

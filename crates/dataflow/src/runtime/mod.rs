@@ -104,6 +104,7 @@ pub struct Dataflow {
     reservations: Reservations,
     pacing: Pacing,
     slow_rescans: SlowRescans,
+    indexer: crate::broadcast::Indexer,
     refills: refills::Refills,
     gains: Gains,
     fusions: Fusions,
@@ -146,6 +147,7 @@ impl Dataflow {
             reservations: Reservations::default(),
             pacing: Pacing::new(&host, workers.len()),
             slow_rescans: SlowRescans::default(),
+            indexer: Default::default(),
             refills: refills::Refills::default(),
             gains: Gains::new(),
             fusions: Fusions::default(),
@@ -211,8 +213,7 @@ impl Dataflow {
         delivered.append(&mut self.state, barrier.epoch, self.exchange.workers).await?;
         if barrier.commit {
             self.keep_histories(barrier);
-            self.host.broadcasts.cache.tick();
-            self.host.broadcasts.cache.trim(self.host.tuning.broadcast_bytes());
+            self.tend_broadcasts();
         }
 
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
@@ -411,10 +412,9 @@ impl Dataflow {
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, fusions, hot_state };
         let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
         let moves = deferrals.moves;
-        let max_rescan = host.tuning.max_rescan.saturating_mul(host.threads as u32);
-        self.slow_rescans.observe(&budget.rescan_times.lock(), max_rescan);
         rebuild::collect_rents(views, &mut budget.rescan_times.lock());
-        self.slow_rescans.charge_rent(&budget.rescan_times.lock(), row_count, |id| state.trace(id).stored_rows());
+        let rows = |id| (!self.indexer.is_awaited(id)).then(|| state.trace(id).stored_rows());
+        self.slow_rescans.charge_rent(&budget.rescan_times.lock(), row_count, rows);
         let view_times = budget.view_times();
         budget.note_usual(|view| !stopped.contains_key(&view));
 

@@ -59,6 +59,18 @@ impl Dataflow {
         }
     }
 
+    /// Brings the hash tables and the local indexes of broadcast joins up to a commit.
+    pub(super) fn tend_broadcasts(&mut self) {
+        self.host.broadcasts.cache.tick();
+        self.host.broadcasts.cache.trim(self.host.tuning.broadcast_bytes());
+        let flows = self.views.values().filter(|view| !view.is_new()).flat_map(|view| &view.graph.flows);
+        let searches = flows.filter_map(|flow| match &flow.operator {
+            Operator::Pipeline(pipeline) => Some(pipeline.searches(flow.inputs[0])),
+            _ => None,
+        });
+        self.indexer.follow(&self.host, &self.state, searches.flatten());
+    }
+
     /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
     /// estimate, as the first rescan of a table that has grown may already be too long.
     pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {

@@ -1,6 +1,7 @@
 //! How many rows a small change makes an operator emit. Each that it does takes a millisecond of made-up time.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
@@ -134,5 +135,47 @@ fn a_read_of_one_key_of_a_view_asks_only_one_worker() {
             let rows = cluster.read(view, Selection { pins, ..Selection::default() }).await.unwrap();
             assert_eq!((rows, cluster.network.calls.load(Ordering::Relaxed)), (vec![vec![Some(key), Some(4)]], 1));
         }
+    });
+}
+
+/// How many keys of 600 facts are computed for the last of so many `changes`, each to one row of the last of a chain of `dimensions`.
+async fn keys_computed(seed: u64, dimensions: usize, changes: i64) -> u128 {
+    let mut cluster = Cluster::start(seed, 2, 4).await;
+    (cluster.tuning.batch_rows, cluster.tuning.sizes.block_bytes) = (7, 600);
+    cluster.restart(2).await;
+    let tables = Vec::from_iter([600].into_iter().chain(vec![200; dimensions]).map(|rows| {
+        let table = cluster.create_table(2, &[0]);
+        cluster.put(table, (0..rows).map(|key| (vec![Some(key), Some(key % 200)], false)).collect());
+        table
+    }));
+    let facts = Plan::Project(scan(tables[0]), vec![Expr::Column(0), Op::Slow(1).of(&[1])]);
+    let join = |left: Plan, &table| Plan::Join {
+        on: vec![(left.width() - 1, 0)],
+        left: Box::new(left),
+        right: scan(table),
+        kind: JoinKind::Inner,
+        condition: None,
+        strategy: JoinStrategy::Broadcast,
+    };
+    cluster.create_view(tables[1..].iter().fold(facts, join), None, Placement::Owner);
+    cluster.finish_backfills().await;
+
+    let mut began = PROCESSOR_TIME.get();
+    for change in 1..=changes {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        began = PROCESSOR_TIME.get();
+        cluster.put(tables[dimensions], vec![(vec![Some(5), Some(-change)], false)]);
+        cluster.commit().await;
+    }
+    (PROCESSOR_TIME.get() - began).as_millis()
+}
+
+#[test]
+fn a_change_to_a_busy_small_side_comes_to_cost_only_the_rows_that_it_matches() {
+    for_seeds(6, |seed| async move {
+        let dimensions = 1 + seed as usize % 2;
+        assert!(keys_computed(seed, dimensions, 1).await >= 600);
+        let later = keys_computed(seed, dimensions, 20).await;
+        assert!(later < 40, "{later}");
     });
 }

@@ -1,6 +1,7 @@
 //! The two ways to read a trace: in order, a `page` at a time, or by a `lookup` of many keys at once.
 
 pub mod filter;
+pub mod local_index;
 pub mod lookup;
 pub mod matches;
 pub mod neighbours;

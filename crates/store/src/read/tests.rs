@@ -1,11 +1,13 @@
 //! Reads of stored segments: what they find, and how many reads that takes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
 use arrow::compute::take;
+use arrow::datatypes::Int64Type;
 use rand::prelude::*;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Generation, ObjectName};
@@ -13,7 +15,7 @@ use seamline_core::{Changes, Generation, ObjectName};
 use crate::segment::Segment;
 use crate::storage::store::Access;
 use crate::trace::run::Run;
-use crate::{Bucket, Cut, Found, Key, Layout, Sorted, Store, Trace};
+use crate::{Bucket, Cut, Found, Key, Layout, LocalIndex, Sorted, Store, Trace};
 
 /// The columns of some keys, from a number for each.
 type Keys = fn(&[i64]) -> Vec<ArrayRef>;
@@ -440,4 +442,72 @@ async fn texts_that_are_merged_by_their_codes_are_stored_like_any_others() {
         2_736_338_715,
         "raise the version, unless only a choice of encodings changed"
     );
+}
+
+/// The second columns of the rows of `trace` in `range` that have one of some `values` there, by way of an `index` on that column;
+/// and how many rows had to be scanned for them.
+async fn found_by(
+    index: &LocalIndex,
+    store: &Store,
+    (trace, range): (&Trace, &Range<Key>),
+    values: &[i64],
+) -> (Vec<i64>, usize) {
+    let keys = Changes { columns: vec![integers(values, Some)], weights: vec![1; values.len()].into() };
+    let hashes = Vec::from_iter(BTreeSet::from_iter(LocalIndex::hashes(&keys)));
+    let (indexed, rest) = index.split(trace, range, &[1]);
+    let (mut found, mut scanned, mut rest) = (Vec::new(), 0, vec![rest]);
+    for part in &indexed {
+        match part.rows(store, &hashes, (&[1], 1000)).await {
+            Some(batches) => found.extend(batches),
+            None => rest.push(part.trace()),
+        }
+    }
+    for trace in rest {
+        found.push(trace.page(store, range, usize::MAX, Cut::Anywhere).await.unwrap().sorted(None).changes().clone());
+        scanned += found[found.len() - 1].len();
+    }
+    let weighted =
+        found.iter().flat_map(|rows| rows.columns[1].as_primitive::<Int64Type>().values().iter().zip(&rows.weights));
+    let mut found =
+        Vec::from_iter(weighted.filter(|(value, _)| values.contains(value)).map(|(value, weight)| value * weight));
+    found.sort_unstable();
+    (found, scanned)
+}
+
+#[tokio::test]
+async fn a_local_index_finds_what_a_scan_does_in_any_part_of_its_segments_and_after_its_file_is_lost() {
+    let (rng, folder) = (&mut StdRng::seed_from_u64(0), tempfile::tempdir().unwrap());
+    let (store, all) = (start(&bucket(), folder.path()), rows(PLAIN, &Vec::from_iter(0..20_000), 1));
+    let (trace, values) = (stored(&store, &all, 700, 400).await, Vec::from_iter((0..20_000).step_by(7)));
+    let [index, empty] = [(); 2].map(|()| LocalIndex::new(trace.layout().clone()));
+    let mut lacking = index.follow(std::slice::from_ref(&trace), &[1]).0;
+    while !lacking.is_empty() {
+        let hash = |rows: &Changes| Ok(LocalIndex::hashes(&rows.project(&[1])).into_iter().map(Some).collect());
+        lacking.drain(..index.add(&store, &lacking, (&[1], 100_000), hash).await.unwrap());
+    }
+    assert_eq!(found_by(&index, &store, (&trace, &Key::everything()), &values).await, (values.clone(), 0));
+
+    let (run, had) = (&trace.runs[0], BTreeSet::from_iter(0..300));
+    let moved = Arc::new(run.restricted_to(&BTreeSet::from_iter((0..300).step_by(3)), &had).unwrap());
+    let others = [vec![moved], Vec::from_iter(run.slice(5..11)), vec![run.clone(); 2], vec![Arc::new(run.negated())]];
+    for other in others.map(|runs| Trace::new(trace.layout().clone(), runs)) {
+        for _ in 0..20 {
+            let mut ends = [(); 2].map(|()| match rng.random_bool(0.5) {
+                true => Key::start_of(rng.random_range(0..=300)),
+                false => all.1.rows(&all.0).key(rng.random_range(0..20_000)),
+            });
+            ends.sort();
+            let part = (&other, &(ends[0].clone()..ends[1].clone()));
+            assert_eq!(
+                found_by(&index, &store, part, &values).await.0,
+                found_by(&empty, &store, part, &values).await.0
+            );
+        }
+    }
+
+    std::fs::remove_dir_all(folder.path()).unwrap();
+    let store = start(store.bucket(), folder.path());
+    assert_eq!(found_by(&index, &store, (&trace, &Key::everything()), &values).await, (values, 20_000));
+    let (lacking, has_lost) = index.follow(std::slice::from_ref(&trace), &[1]);
+    assert_eq!((lacking.len(), has_lost), (trace.runs[0].entries.len(), true));
 }

@@ -36,6 +36,8 @@ const MAX_OPEN_FILES: usize = 128;
 /// The file that a probe writes. No object has this name.
 const PROBE: ObjectName = ObjectName::new(Generation(0), 0, 0);
 const PROBE_BYTES: usize = 4096;
+/// The writer in the names of *local* objects, which are derived from others and are in no bucket.
+const LOCAL_WRITER: u32 = 1;
 
 pub(crate) struct DiskCache {
     /// Without a folder every read misses, and only the use of objects is tracked.
@@ -57,6 +59,7 @@ struct Index {
     /// The logical clock of the LRU order.
     uses: u64,
     sweeps: u64,
+    local_objects: u64,
 }
 
 #[derive(Default)]
@@ -217,6 +220,19 @@ impl DiskCache {
     /// Keeps an object for epochs that may come to use it.
     pub fn spare(&self, name: ObjectName) -> Spared {
         self.index.lock().heat(name).spared.clone()
+    }
+
+    /// Names a local object, and spares it. An earlier process may have left a file of that name, which no checksum will match.
+    pub fn new_local_object(&self) -> (ObjectName, Spared) {
+        let mut index = self.index.lock();
+        index.local_objects += 1;
+        let name = ObjectName::new(Generation(0), LOCAL_WRITER, index.local_objects);
+        (name, index.heat(name).spared.clone())
+    }
+
+    /// Whether it can keep anything.
+    pub fn has_folder(&self) -> bool {
+        self.folder.is_some()
     }
 
     /// Drops the objects that have for a while been neither `needed` nor read, and returns their names.

@@ -102,6 +102,10 @@ impl MemoryCache {
         cached.map(|it| it.part)
     }
 
+    pub fn get_block(&self, block: Extent) -> Option<Part> {
+        self.others.get(&block).map(|it| it.part)
+    }
+
     /// A block, for a reader that doesn't count as a use.
     pub fn peek(&self, block: Extent) -> Option<Part> {
         self.others.peek(&block).map(|it| it.part)

@@ -25,7 +25,7 @@ use crate::storage::waits::ScanWaits;
 use crate::storage::window::Window;
 use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
-use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Symptom, Trace};
+use crate::{ArrangementId, Block, Bucket, Catalogs, History, Manifest, Symptom, Trace};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
@@ -147,6 +147,11 @@ impl Store {
     /// Sets the capacity of the memory cache, and evicts what no longer fits.
     pub fn resize_cache(&self, bytes: u64) {
         self.memory.set_capacity(bytes);
+    }
+
+    /// The present capacity of the memory cache, in bytes.
+    pub fn cache_bytes(&self) -> u64 {
+        self.memory.capacity_bytes()
     }
 
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
@@ -386,13 +391,7 @@ impl Store {
     async fn read_in_turn(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
         let _reserved = self.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
-        self.heat(addresses.iter().map(|address| address.extent));
-        let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
-        {
-            let mut reads = self.reads.lock();
-            reads.disk_reads += on_disk.iter().flatten().count() as u64;
-            reads.disk_bytes += on_disk.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
-        }
+        let on_disk = self.read_disk(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
         for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
             match bytes {
                 Some(bytes) => parts[at] = Some((address.open(bytes)?, Origin::Disk)),
@@ -420,6 +419,51 @@ impl Store {
             }
         }
         parts.into_iter().map(|part| part.ok_or_else(|| SqlState::CORRUPT.error("a segment lacks a block"))).collect()
+    }
+
+    /// What the disk cache has of some extents, which count as used.
+    async fn read_disk(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
+        self.heat(extents.iter().copied());
+        let on_disk = self.disk.read(extents).await;
+        let mut reads = self.reads.lock();
+        reads.disk_reads += on_disk.iter().flatten().count() as u64;
+        reads.disk_bytes += on_disk.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
+        on_disk
+    }
+
+    /// Whether a [local object](DiskCache::new_local_object) would evict no other from the disk cache.
+    pub fn has_room_for_local_objects(&self) -> bool {
+        !self.disk.is_full()
+    }
+
+    /// Keeps a local object of these `blocks`: on the disk, or in memory if there is none.
+    pub(crate) async fn keep_local(
+        &self,
+        name: ObjectName,
+        bytes: Bytes,
+        blocks: impl Iterator<Item = Extent>,
+    ) -> Result<()> {
+        for extent in blocks.filter(|_| !self.disk.has_folder()) {
+            let content = &bytes[extent.offset as usize..][..extent.len as usize];
+            self.keep(extent, Part::Block(Block::open(Bytes::copy_from_slice(content))?));
+        }
+        self.disk.write(name, 0, bytes).await;
+        Ok(())
+    }
+
+    /// Some blocks of a local object, unless the caches have lost any.
+    pub(crate) async fn local_blocks(&self, extents: &[Extent]) -> Option<Vec<Block>> {
+        let as_block = |part| if let Part::Block(block) = part { Some(block) } else { None };
+        let mut blocks = Vec::from_iter(extents.iter().map(|&it| self.memory.get_block(it).and_then(as_block)));
+        let missing = Vec::from_iter((0..extents.len()).filter(|&at| blocks[at].is_none()));
+        for batch in missing.chunks(READS_AT_ONCE) {
+            let read = self.read_disk(&Vec::from_iter(batch.iter().map(|&at| extents[at]))).await;
+            for (&at, bytes) in batch.iter().zip(read) {
+                let block = blocks[at].insert(Block::open(bytes?).ok()?);
+                self.memory.insert(extents[at], Cached::of_reader(Part::Block(block.clone())));
+            }
+        }
+        blocks.into_iter().collect()
     }
 
     /// Whether a segment is known to need no fetch. Nothing is read.
