@@ -8,10 +8,12 @@
 //! ```
 //!
 //! The footer is stored by position, as names would take more room than many blocks' rows. A new type or encoding is a new variant.
-//! Any other change takes a new [`VERSION`], and the old one must stay readable, as a block may never be rewritten.
+//! Any other change takes a new [`VERSION`], and the old one must stay readable, as a block may never be rewritten. A block may also be
+//! stored in [`pages`].
 
 mod check;
 mod padding;
+mod pages;
 mod unpack;
 
 use std::cmp::Ordering;
@@ -31,6 +33,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use self::padding::Padding;
+pub(crate) use self::pages::Paged;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted, unpack_to_repack};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, StringPlanes};
@@ -139,13 +142,8 @@ impl Block {
     }
 
     /// The block whose columns and weights are in `bytes`.
-    fn seal(mut bytes: Vec<u8>, footer: Footer) -> Self {
-        bytes.extend([0; 8]);
-        let footer_start = bytes.len();
-        let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
-        let len = bytes.len() - footer_start;
-        assert!(len >> FOOTER_LENGTH_BITS == 0, "a footer of {len} bytes");
-        bytes.extend((VERSION << FOOTER_LENGTH_BITS | len as u32).to_le_bytes());
+    fn seal(bytes: Vec<u8>, footer: Footer) -> Self {
+        let mut bytes = footer.append_to(bytes);
         bytes.shrink_to_fit();
         Self::new(bytes.into(), footer)
     }
@@ -218,6 +216,8 @@ impl Block {
 
     /// The block whose packed form is `bytes`, which have passed a checksum or come from a peer.
     pub(crate) fn open(bytes: Bytes) -> Result<Self> {
+        let is_paged = bytes.last().is_some_and(|&version| u32::from(version) == pages::VERSION);
+        let bytes = if is_paged { pages::put_together(&bytes).unwrap_or_default() } else { bytes };
         let footer = bytes.split_last_chunk().and_then(|(rest, end)| {
             let end = Some(u32::from_le_bytes(*end)).filter(|end| end >> FOOTER_LENGTH_BITS == VERSION)?;
             let len = end % (1 << FOOTER_LENGTH_BITS);
@@ -394,6 +394,17 @@ impl Block {
 }
 
 impl Footer {
+    /// Ends the block whose columns and weights `bytes` end with.
+    fn append_to(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        bytes.extend([0; 8]);
+        let footer_start = bytes.len();
+        let mut bytes = postcard::to_extend(self, bytes).expect("writing to memory");
+        let len = bytes.len() - footer_start;
+        assert!(len >> FOOTER_LENGTH_BITS == 0, "a footer of {len} bytes");
+        bytes.extend((VERSION << FOOTER_LENGTH_BITS | len as u32).to_le_bytes());
+        bytes
+    }
+
     fn strings(&self) -> impl Iterator<Item = StringPlanes> {
         self.columns
             .iter()

@@ -43,6 +43,17 @@ impl Plane {
         self.start
     }
 
+    /// Those of some `rows`, which begin at a multiple of eight, in another block. `copy` puts bytes there, and says where.
+    pub fn cut(self, rows: &Range<usize>, copy: &mut impl FnMut(Range<usize>) -> usize) -> Self {
+        let bits = self.bits as usize;
+        Self { start: copy(self.start + rows.start / 8 * bits..self.start + (rows.end * bits).div_ceil(8)), ..self }
+    }
+
+    /// The same bits, for values that are each so much greater.
+    pub fn plus(self, addend: i64) -> Self {
+        Self { base: self.base.wrapping_add(addend), ..self }
+    }
+
     /// Whether `count` of them can be read from a block of `len` bytes.
     pub fn fits(self, count: usize, len: usize) -> bool {
         (self.bits <= MAX_UNALIGNED_BITS || self.bits == u64::BITS)

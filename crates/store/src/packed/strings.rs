@@ -37,8 +37,25 @@ impl StringPlanes {
         Self { offsets: Plane::pack(&offsets, None, out), entries, codes: None, longest }
     }
 
+    /// See [`Plane::cut`]. Of a dictionary it takes the entries from the lowest code of those rows to their highest.
+    pub fn cut(self, block: &[u8], rows: &Range<usize>, copy: &mut impl FnMut(Range<usize>) -> usize) -> Self {
+        let used = |codes: Plane| {
+            let mut values = vec![0; rows.len()];
+            codes.of(block).unpack(rows.start, &mut values, |code| code as u32);
+            let (least, most) = values.iter().fold((u32::MAX, 0), |ends, &code| (ends.0.min(code), ends.1.max(code)));
+            least as usize / 8 * 8..most as usize + 1
+        };
+        let entries = self.codes.map_or(rows.clone(), used);
+        let [start, end] = [entries.start, entries.end].map(|entry| self.offsets.of(block).get(entry));
+        let shift = copy(start as usize..end as usize) as i64 - start;
+        let offsets = self.offsets.cut(&(entries.start..entries.end + 1), copy).plus(shift);
+        let codes = self.codes.map(|codes| codes.cut(rows, copy).plus(-(entries.start as i64)));
+        Self { offsets, entries: entries.len(), codes, ..self }
+    }
+
     pub fn fits(self, rows: usize, len: usize) -> bool {
-        self.entries <= rows
+        // A page's dictionary may have entries for other pages' rows, but no two are the same.
+        self.entries <= rows.max(len)
             && self.offsets.fits(self.entries + 1, len)
             && self.codes.map_or(self.entries == rows, |codes| codes.fits(rows, len))
     }

@@ -16,7 +16,7 @@ use crate::block::Pick;
 use crate::order::gallop;
 use crate::read::gap::Gaps;
 use crate::read::probes::{Probes, Stretch};
-use crate::segment::{Address, Index, Part, Route};
+use crate::segment::{Address, Index, Part, Route, Stored};
 use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
@@ -151,14 +151,25 @@ impl<'a> Search<'a> {
             Part::Index(index) => {
                 let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
                 let segment = entry.segment().expect("only a stored segment has an index");
-                for Route { block, keys, is_inner } in
-                    index.route(wanted, &self.places, hashes, |keys| self.first_reached(run, keys))
-                {
-                    if !is_inner || !self.skip(keys.start, entry, Some((&index, block))) {
-                        self.visit(index.address(segment, block), run, entry, keys);
+                for route in index.route(wanted, &self.places, hashes, |keys| self.first_reached(run, keys)) {
+                    if !route.is_inner || !self.skip(route.keys.start, entry, Some((&index, route.block))) {
+                        self.visit_block((&index, segment), route, run, entry);
                     }
                 }
             }
+        }
+    }
+
+    /// Visits a block that is in memory, and otherwise only the pages that it needs. From the bucket, the whole segment is as quick.
+    fn visit_block(&mut self, (index, segment): (&Index, Stored), route: Route, run: &'a Run, entry: &'a Entry) {
+        let address = index.address(segment, route.block);
+        if let Some(part) = self.store.cached(address, Access::Lookup) {
+            return self.visit_part(part, run, entry, route.keys);
+        }
+        let pages = index.route_to_pages((segment, &route), &self.places, self.hashes.get().expect("it was routed"));
+        match pages.filter(|_| self.store.disk.is_noted(address.extent)) {
+            Some(pages) => pages.into_iter().for_each(|(page, keys)| self.visit(page, run, entry, keys)),
+            None => self.missing.push((address, run, entry, route.keys)),
         }
     }
 

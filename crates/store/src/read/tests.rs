@@ -56,13 +56,24 @@ fn start(bucket: &Bucket, folder: &Path) -> Store {
 }
 
 /// Stores the rows as one run, in segments of `segment_rows`.
-async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
+async fn stored(store: &Store, rows: &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
+    stored_as(store, rows, (segment_rows, block_bytes), |segment, _| segment).await
+}
+
+/// The same, with something done to each segment first.
+async fn stored_as(
+    store: &Store,
+    (layout, sorted): &(Layout, Sorted),
+    (segment_rows, block_bytes): (usize, usize),
+    finish: fn(Segment, &Layout) -> Segment,
+) -> Trace {
     let sequence = store.bucket().list().await.unwrap().len() as u64;
     let (object, mut bytes, mut run) = (ObjectName::new(Generation(1), 0, sequence), Vec::new(), Run::default());
     for start in (0..sorted.len()).step_by(segment_rows) {
         let segment =
             Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes, true)
                 .unwrap();
+        let segment = finish(segment, layout);
         let (place, _) = segment.append_to(object, &mut bytes);
         run.push(layout, segment, place, usize::MAX);
     }
@@ -510,4 +521,57 @@ async fn a_local_index_finds_what_a_scan_does_in_any_part_of_its_segments_and_af
     assert_eq!(found_by(&index, &store, (&trace, &Key::everything()), &values).await, (values, 20_000));
     let (lacking, has_lost) = index.follow(std::slice::from_ref(&trace), &[1]);
     assert_eq!((lacking.len(), has_lost), (trace.runs[0].entries.len(), true));
+}
+
+#[tokio::test]
+async fn pages_give_the_same_rows_as_one_block_in_memory_whatever_their_keys_and_wherever_they_are_read_from() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (keys, distinct) in AWKWARD.into_iter().chain([PLAIN, URLS]).flat_map(|it| [20, 50_000].map(|n| (it, n))) {
+        let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
+        let all = rows(keys, &Vec::from_iter((0..20_000).map(|_| rng.random_range(-distinct..distinct))), 4);
+        let trace = stored_as(&start(&bucket, folder.path()), &all, (12_000, 30 << 10), Segment::in_pages).await;
+        let plain = trace.blank().with(&all.1);
+        for (round, count) in [1, 1, 2, 5, 5, 30, 300, 5, 5].into_iter().enumerate() {
+            let store = start(&bucket, folder.path());
+            if round == 7 {
+                // The cache takes its files to be there, so pages are fetched by themselves.
+                store
+                    .make_local(&Vec::from_iter(trace.runs[0].entries.iter().flat_map(|it| it.segment())))
+                    .await
+                    .unwrap();
+                let roots = Vec::from_iter(trace.runs[0].entries.iter().flat_map(|it| Some(it.segment()?.root())));
+                store.parts(&roots, Access::Lookup).await.unwrap();
+                std::fs::read_dir(folder.path())
+                    .unwrap()
+                    .for_each(|it| std::fs::write(it.unwrap().path(), []).unwrap());
+            }
+            let some = UInt32Array::from_iter_values((0..count).map(|_| rng.random_range(0..all.1.len() as u32)));
+            let keys = Sorted::new(&all.0, &all.1.changes().take(&some), 300).keys(&all.0);
+            let (ours, theirs) =
+                (trace.locate(&store, &keys).await.unwrap(), plain.locate(&store, &keys).await.unwrap());
+            assert_eq!((ours.rows(), ours.weights()), (theirs.rows(), theirs.weights()));
+            assert_eq!(ours.first(3).await.unwrap().changes, theirs.first(3).await.unwrap().changes);
+            assert_eq!(ours.all(None).await.unwrap().changes, theirs.all(None).await.unwrap().changes);
+        }
+        let page = trace.page(&start(&bucket, folder.path()), &Key::everything(), usize::MAX, Cut::Anywhere).await;
+        assert_eq!(page.unwrap().sorted(None).changes(), all.1.changes());
+    }
+}
+
+#[tokio::test]
+async fn a_cold_key_costs_one_page_and_pages_add_under_a_tenth_to_what_is_stored() {
+    let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
+    let (store, all) = (start(&bucket, folder.path()), rows(PLAIN, &Vec::from_iter(0..200_000), 5));
+    let whole = stored(&store, &all, 200_000, 30 << 10).await;
+    let trace = stored_as(&store, &all, (200_000, 30 << 10), Segment::in_pages).await;
+    assert!(trace.bytes_in_bucket() < whole.bytes_in_bucket() / 10 * 11);
+
+    let (store, key) = (start(&bucket, folder.path()), |row: usize| all.1.slice(row..row + 1).keys(&all.0));
+    trace.lookup(&store, &key(0)).await.unwrap();
+    let before = store.stats();
+    for row in (1..=20).map(|number| number * 9_001) {
+        assert_eq!(trace.lookup(&store, &key(row)).await.unwrap().changes, *all.1.slice(row..row + 1).changes());
+    }
+    let (reads, bytes) = (store.stats().disk_reads - before.disk_reads, store.stats().disk_bytes - before.disk_bytes);
+    assert!(reads == 20 && bytes < 20 * 5_000, "{bytes} bytes in {reads} reads");
 }

@@ -7,9 +7,9 @@ use seamline_core::{Extent, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::{Address, Stored};
-use crate::block::Size;
+use crate::block::{Paged, Size};
 use crate::order::gallop;
-use crate::{Block, Key, Rows};
+use crate::{Block, Key, Layout, Rows};
 
 /// The least size of the Bloom filter for each distinct key, which gives about 3% of false positives. Filters help only while
 /// they are cached, and narrow rows pack into little over 100 bits, so a larger one would crowd out the others.
@@ -18,6 +18,13 @@ const MIN_FILTER_BITS_PER_KEY: usize = 8;
 const MAX_FILTER_BITS_PER_KEY: usize = 16;
 /// Between those, the filter has a bit for this many bytes of its blocks, and so adds about 1% to them.
 const BYTES_PER_FILTER_BIT: usize = 12;
+/// A block's list of pages takes one part in this many of the block at most. Long keys would otherwise crowd out the filters.
+const MAX_PAGE_LIST_DIVISOR: usize = 32;
+/// What an index with lists of pages begins with. Any other begins with its number of blocks.
+const HAS_PAGES: u8 = 0;
+
+/// The length and the checksum of each page of a block, and the separators between them.
+type PageList = (Vec<(u32, [u8; 4])>, Vec<Key>);
 
 pub(crate) struct Index {
     blocks: Vec<Handle>,
@@ -26,6 +33,10 @@ pub(crate) struct Index {
     separators: Vec<Key>,
     /// The split-block Bloom filter that Parquet specifies, so its bits mean the same in every version.
     filter: Filter,
+    /// The [`PageList`]s of the blocks that have pages, and for each block where its list ends; or nothing, if none has. They stay
+    /// encoded, as a list is needed only when its block is not in memory.
+    page_lists: Vec<u8>,
+    page_list_ends: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -61,31 +72,62 @@ impl Index {
             end += block.bytes().len();
             Handle { end: end.try_into().expect("a segment below 4 GiB"), checksum: *checksum, size: block.size() }
         };
-        Self { blocks: blocks.iter().map(handle).collect(), separators, filter }
+        let (page_lists, page_list_ends) = Default::default();
+        Self { blocks: blocks.iter().map(handle).collect(), separators, filter, page_lists, page_list_ends }
+    }
+
+    /// Cuts those of its `blocks` into pages that can be. Returns the stored form of each of those, with its checksum.
+    pub(super) fn cut_into_pages(&mut self, layout: &Layout, blocks: &[(Block, u32)]) -> Vec<Option<(Vec<u8>, u32)>> {
+        let (mut stored, mut end) = (Vec::new(), 0);
+        for ((block, _), handle) in blocks.iter().zip(&mut self.blocks) {
+            let paged = block.paged().and_then(|paged| Some((page_list(layout, block, &paged)?, paged.bytes)));
+            end += paged.as_ref().map_or(block.bytes().len(), |(_, bytes)| bytes.len());
+            handle.end = end.try_into().expect("a segment below 4 GiB");
+            stored.push(paged.map(|(list, bytes)| {
+                self.page_lists.extend(list);
+                handle.checksum = crc32fast::hash(&bytes);
+                (bytes, handle.checksum)
+            }));
+            self.page_list_ends.push(self.page_lists.len() as u32);
+        }
+        self.page_lists.shrink_to_fit();
+        stored
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(&(&self.blocks, &self.separators)).expect("writing to memory");
+        let mut bytes = Vec::new();
+        if !self.page_lists.is_empty() {
+            let pages = (HAS_PAGES, &self.page_list_ends, &self.page_lists);
+            bytes = postcard::to_extend(&pages, bytes).expect("writing to memory");
+        }
+        let mut bytes = postcard::to_extend(&(&self.blocks, &self.separators), bytes).expect("writing to memory");
         bytes.extend_from_slice(self.filter.as_bytes());
         bytes
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
+        let malformed = || SqlState::CORRUPT.error("a segment's index is malformed");
+        let ((page_list_ends, page_lists), bytes): ((Vec<u32>, &[u8]), _) = match bytes {
+            [HAS_PAGES, rest @ ..] => postcard::take_from_bytes(rest).map_err(|_| malformed())?,
+            _ => (Default::default(), bytes),
+        };
         let index =
             postcard::take_from_bytes(bytes).ok().and_then(|((blocks, mut separators), filter): ((_, Vec<Key>), _)| {
                 separators.iter_mut().fold(&Key::default(), |previous, separator| {
                     separator.share_with(previous);
                     separator
                 });
-                Some(Self { blocks, separators, filter: Filter::from_bytes(filter)? })
+                let (filter, page_lists) = (Filter::from_bytes(filter)?, page_lists.to_vec());
+                Some(Self { blocks, separators, filter, page_lists, page_list_ends })
             });
         let is_sound = |it: &Self| it.len() == it.separators.len() + 1 && it.blocks.is_sorted_by_key(|block| block.end);
-        index.filter(is_sound).ok_or_else(|| SqlState::CORRUPT.error("a segment's index is malformed"))
+        index.filter(is_sound).ok_or_else(malformed)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
         let separators = self.separators.iter().map(Key::memory_bytes).sum::<usize>();
-        size_of::<Self>() + size_of_val(&*self.blocks) + separators + self.filter.as_bytes().len()
+        let pages = self.page_lists.len() + size_of_val(&*self.page_list_ends);
+        size_of::<Self>() + size_of_val(&*self.blocks) + separators + pages + self.filter.as_bytes().len()
     }
 
     /// The number of blocks.
@@ -156,6 +198,55 @@ impl Index {
         }
         routes
     }
+
+    /// The pages of a `route`'s block that may have rows of its keys, each with those keys; unless the block has none, or over half of
+    /// them would be read. A page is a segment of its own, should it have to be fetched.
+    pub fn route_to_pages(
+        &self,
+        (segment, route): (Stored, &Route),
+        places: &Rows,
+        hashes: &[u64],
+    ) -> Option<Vec<(Address, Range<usize>)>> {
+        let end = *self.page_list_ends.get(route.block)? as usize;
+        let start = route.block.checked_sub(1).map_or(0, |before| self.page_list_ends[before] as usize);
+        let (pages, separators): PageList = postcard::from_bytes(self.page_lists.get(start..end)?).ok()?;
+        let (mut found, mut place) = (Vec::<(usize, Range<usize>)>::new(), Key::default());
+        for key in route.keys.clone().filter(|&key| self.filter.contains_hash(remixed(hashes[key]))) {
+            places.write_key(key, &mut place);
+            let first = separators.partition_point(|separator| *separator <= place);
+            for page in first..=first + separators[first..].iter().take_while(|end| end.begins_with(&place)).count() {
+                match found.last_mut().filter(|(last, _)| *last == page) {
+                    Some((_, keys)) => keys.end = key + 1,
+                    None => found.push((page, key..key + 1)),
+                }
+            }
+            (2 * found.len() <= pages.len()).then_some(())?;
+        }
+        let block = self.address(segment, route.block).extent;
+        let address = |(page, keys): (usize, _)| {
+            let &(len, checksum) = pages.get(page)?;
+            let offset = block.offset + pages[..page].iter().map(|&(len, _)| u64::from(len)).sum::<u64>();
+            let extent = Extent { offset, len: len.into(), checksum: u32::from_le_bytes(checksum), ..block };
+            Some((Stored { extent, index: None }.root(), keys))
+        };
+        found.into_iter().map(address).collect()
+    }
+}
+
+/// The shortest key that is above the row at the place `last`, and not above the next, which is at `first`.
+pub(super) fn separator(last: &Key, first: &Key) -> Key {
+    first.lower_bound(first.bytes_to_tell_from(last))
+}
+
+/// The encoded [`PageList`] of a `block`, unless that would be too long.
+fn page_list(layout: &Layout, block: &Block, Paged { bytes, pages }: &Paged) -> Option<Vec<u8>> {
+    let columns = block.columns(layout.order());
+    let place = |row| Some(columns.key(block.partitions().find(|(_, rows)| row < rows.end)?.0, row));
+    let separators = pages[1..].iter().map(|&(first, _)| Some(separator(&place(first - 1)?, &place(first)?)));
+    let handle =
+        |(_, page): &(_, Range<usize>)| (page.len() as u32, crc32fast::hash(&bytes[page.clone()]).to_le_bytes());
+    let list: PageList = (pages.iter().map(handle).collect(), separators.collect::<Option<_>>()?);
+    postcard::to_stdvec(&list).ok().filter(|list| list.len() <= bytes.len() / MAX_PAGE_LIST_DIVISOR)
 }
 
 /// The high bits of a key's hash choose its partition, so they are nearly the same throughout a segment. The filter

@@ -7,6 +7,7 @@
 //! Its blocks are small row groups, each with all columns. A block or the index is a [`Part`]: the unit that is read from
 //! the disk, verified and cached. So once the index is cached, a point lookup costs one read however wide the row is, and
 //! nearly never one in a run that lacks the key. The price is that a scan from the disk reads columns it doesn't need.
+//! A block may be stored [in pages](Segment::in_pages), of which a lookup reads, verifies and caches only those that may have its keys.
 //!
 //! Checksums form a tree: the manifest has the index's, and the index has the blocks'. A segment of one block has no
 //! index, as most runs of most views are that small.
@@ -33,6 +34,8 @@ const MIN_BLOCK_TO_OVERHEAD: usize = 4;
 /// A segment that is packed, and not yet stored.
 pub(crate) struct Segment {
     blocks: Vec<(Block, u32)>,
+    /// For each of its first blocks, the bytes that are stored in its place and their checksum, if it is in pages.
+    paged: Vec<Option<(Vec<u8>, u32)>>,
     index: Option<(Arc<Index>, Vec<u8>)>,
     pub size: Size,
     /// Its highest key in any partition, as a place in partition 0.
@@ -77,8 +80,7 @@ impl Segment {
             // The last block takes in what would make less than half of another.
             let end = if sorted.len() - start <= rows.saturating_add(rows / 2) { sorted.len() } else { start + rows };
             if start > 0 {
-                let first = places.key(start);
-                let mut separator = first.lower_bound(first.bytes_to_tell_from(&places.key(start - 1)));
+                let mut separator = index::separator(&places.key(start - 1), &places.key(start));
                 separator.share_with(separators.last().unwrap_or(&Key::default()));
                 separators.push(separator);
             }
@@ -96,6 +98,16 @@ impl Segment {
         Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block.padded(layout)))), None)
     }
 
+    /// The same with its blocks cut into pages, if it has an index to list them in. A lookup then reads an eighth as much from the disk.
+    /// It costs a few percent in bytes, in writing and in scans from the disk, and nothing once a block is in memory.
+    pub fn in_pages(mut self, layout: &Layout) -> Self {
+        if let Some((index, encoded)) = &mut self.index {
+            self.paged = Arc::get_mut(index).expect("it is not yet stored").cut_into_pages(layout, &self.blocks);
+            *encoded = index.encode();
+        }
+        self
+    }
+
     /// The places of its first and last rows, cut to `max_bytes`.
     pub fn ends(&self, layout: &Layout, max_bytes: usize) -> [Key; 2] {
         let (first, last) = (&self.blocks[0].0, &self.blocks[self.blocks.len() - 1].0);
@@ -105,7 +117,7 @@ impl Segment {
 
     /// Its size in an object.
     pub fn stored_bytes(&self) -> usize {
-        let blocks = self.blocks.iter().map(|(block, _)| block.bytes().len());
+        let blocks = self.stored_blocks().map(|(_, bytes, _)| bytes.len());
         blocks.chain(self.index.as_ref().map(|(_, encoded)| encoded.len())).sum()
     }
 
@@ -117,7 +129,7 @@ impl Segment {
             bytes.extend_from_slice(content);
             whole.update(content);
         };
-        self.blocks.iter().for_each(|(block, checksum)| append(block.bytes(), *checksum, Part::Block(block.clone())));
+        self.stored_blocks().for_each(|(block, bytes, checksum)| append(bytes, checksum, Part::Block(block.clone())));
         let index = self.index.as_ref().map(|(index, encoded)| {
             let checksum = crc32fast::hash(encoded);
             append(encoded, checksum, Part::Index(index.clone()));
@@ -127,12 +139,20 @@ impl Segment {
         (Stored { extent: Extent { object, offset, len, checksum: whole.finalize() }, index }, parts)
     }
 
+    /// Each block, with the bytes that are stored for it and their checksum.
+    fn stored_blocks(&self) -> impl Iterator<Item = (&Block, &[u8], u32)> {
+        self.blocks.iter().enumerate().map(|(at, (block, checksum))| match self.paged.get(at) {
+            Some(Some((bytes, checksum))) => (block, &bytes[..], *checksum),
+            _ => (block, &block.bytes()[..], *checksum),
+        })
+    }
+
     fn new(layout: &Layout, blocks: Vec<(Block, u32)>, index: Option<Index>) -> Option<Self> {
         let highest = blocks.iter().filter_map(|(block, _)| block.highest_key(layout)).max();
         let max_sum = blocks.iter().map(|(block, _)| block.max_sum(layout)).max()?;
         let size = blocks.iter().map(|(block, _)| block.size()).sum();
         let index = index.map(|index| (index.encode(), index)).map(|(encoded, index)| (Arc::new(index), encoded));
-        Some(Self { blocks, index, size, highest, max_sum })
+        Some(Self { blocks, paged: Vec::new(), index, size, highest, max_sum })
     }
 }
 

@@ -14,12 +14,10 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use seamline_core::memory::{self, Holder, Queue, Turn};
-use seamline_core::plan::SortKey;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -42,9 +40,6 @@ const LARGE_PAGE_LEASE: Duration = Duration::from_secs(1);
 const ALIKE_BYTES: usize = 512;
 /// How many times as large a segment may be for that.
 const ALIKE_GROWTH: usize = 4;
-/// How many times smaller a block may be that is made for lookups from the disk, and the least that it has for each column.
-const SMALL_BLOCK_DIVISOR: usize = 4;
-const MIN_BLOCK_BYTES_PER_COLUMN: usize = 512;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -203,7 +198,7 @@ impl Writer<'_> {
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
         for (index, Input { trace, mut range, is_probed, is_truncated }) in parts.into_iter().enumerate() {
             let (segment_rows, is_vital) = (trace.rows_in(self.objects.sizes.block_bytes), trace.layout.is_vital());
-            let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
+            let block_bytes = self.objects.sizes.packed_block_bytes;
             let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
             if let Some(block) = lone {
                 let segment = Segment::of_block(&trace.layout, block.clone());
@@ -238,6 +233,9 @@ impl Writer<'_> {
                     (None, Some(block)) => Segment::of_block(&layout, block.clone()),
                     (None, None) => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
                 };
+                let paged_layout = (is_beyond_memory && is_probed).then(|| trace.layout.clone());
+                let merge =
+                    move || merge().map(|segment| paged_layout.as_deref().into_iter().fold(segment, Segment::in_pages));
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
@@ -357,19 +355,6 @@ impl Writer<'_> {
             joined(self.uploads.join_next().await.expect("an upload"))?;
         }
         Ok(())
-    }
-}
-
-/// The size of the blocks of a new run, once they are packed.
-///
-/// Keys of text or UUIDs change in no order. So on a worker whose state `is_beyond_memory` each change reads a block from the
-/// disk, which serves about twice as many small ones. Scans pay for each block, and more for each of its columns.
-fn block_bytes(sizes: &Sizes, layout: &Layout, is_beyond_memory: bool) -> usize {
-    let is_string = |by: &SortKey| matches!(layout.types()[by.column], DataType::Utf8 | DataType::Binary);
-    let usual = sizes.packed_block_bytes;
-    match is_beyond_memory && layout.key().iter().any(is_string) {
-        true => (layout.types().len() * MIN_BLOCK_BYTES_PER_COLUMN).clamp(usual / SMALL_BLOCK_DIVISOR, usual),
-        false => usual,
     }
 }
 

@@ -340,9 +340,9 @@ impl Store {
         if unpacked_bytes > self.memory.capacity_bytes() { Access::BulkScan } else { Access::Scan }
     }
 
-    /// Whether the worker has so much more state than memory that most lookups of scattered keys read the disk.
+    /// Whether the worker has more state than its memory cache can ever hold, so that lookups of scattered keys read the disk.
     pub(crate) fn is_beyond_memory(&self) -> bool {
-        self.disk.used_bytes() / 2 > self.memory.full_capacity_bytes
+        self.disk.used_bytes() > self.memory.full_capacity_bytes
     }
 
     /// Some parts. Those that are not in memory are read together.
@@ -393,6 +393,11 @@ impl Store {
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
         let on_disk = self.read_disk(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
         for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
+            // After a restart, this is how it learns that the segment's pages can be read one by one.
+            let Extent { object, offset, len, .. } = address.segment.extent;
+            if bytes.is_some() && address.is_index() && !self.disk.is_full() && !self.disk.is_noted(address.extent) {
+                self.disk.note(object, offset, len);
+            }
             match bytes {
                 Some(bytes) => parts[at] = Some((address.open(bytes)?, Origin::Disk)),
                 None => absent.entry(address.segment).or_default().push(at),
