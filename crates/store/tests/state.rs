@@ -336,7 +336,7 @@ async fn a_merge_gives_way_to_an_epoch_until_that_ends_or_merges_are_in_arrears(
 }
 
 #[tokio::test(start_paused = true)]
-async fn beyond_memory_a_key_of_text_costs_a_small_read() {
+async fn beyond_memory_a_key_costs_a_small_read() {
     let folder = tempfile::tempdir().unwrap();
     let store = reopen(folder.path(), u64::MAX).caching_at_most(1 << 20);
     let layout = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0], &[]));
@@ -359,7 +359,7 @@ async fn beyond_memory_a_key_of_text_costs_a_small_read() {
         (found.keys.len(), store.stats().disk_bytes - before)
     };
     let [(_, large), (found, small)] = [cost(rows(0..20_000, 200)).await, cost(rows(20_000..40_000, 200)).await];
-    assert!(found == 100 && small < 900_000 && large > 2 * small, "{small} and {large} bytes");
+    assert!(found == 100 && small < 600_000 && large > 2 * small, "{small} and {large} bytes");
 }
 
 #[tokio::test(start_paused = true)]

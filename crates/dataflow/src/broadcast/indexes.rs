@@ -104,8 +104,8 @@ impl Indexer {
     pub fn follow<'a>(&mut self, host: &Host, state: &State, searches: impl Iterator<Item = Search<'a>> + Clone) {
         self.task.take_if(|task| task.now_or_never().is_some());
         self.awaited.clear();
-        let has_room = host.store.has_room_for_local_objects();
-        let may_start = self.task.is_none() && memory::available() / COPIES_PER_FRAGMENT > fragment_bytes(&host.tuning);
+        let has_memory = memory::available() / COPIES_PER_FRAGMENT > fragment_bytes(&host.tuning);
+        let has_room = has_memory && host.store.has_room_for_local_objects();
         let mut jobs = Vec::new();
         host.broadcasts.indexes.0.lock().retain(|keyed| {
             let is_served =
@@ -115,9 +115,9 @@ impl Indexer {
             let columns = BTreeSet::from_iter(served.iter().flat_map(|search| search.columns).copied());
             let traces = Vec::from_iter(scanned.iter().map(|&id| state.trace(id)));
             let lacking = keyed.earn(host, &traces, columns.into_iter().collect());
-            if has_room && rows(&lacking) >= host.tuning.batch_rows as u64 {
+            if has_room && rows(&lacking) >= batch_rows(host, &traces) {
                 self.awaited.extend(scanned.iter().filter(|_| !keyed.upkeep.lock().has_failed));
-                let segments = if may_start { keyed.spend(lacking) } else { Vec::new() };
+                let segments = if self.task.is_none() { keyed.spend(lacking) } else { Vec::new() };
                 jobs.extend((!segments.is_empty()).then(|| Job { keyed: keyed.clone(), segments, _traces: traces }));
             }
             !served.is_empty()
@@ -157,7 +157,7 @@ impl Keyed {
                 true => RESCANS_PER_COPY_FROM_DISK,
                 false => RESCANS_PER_COPIED_COLUMN * (upkeep.columns.len() as u64 + 1),
             };
-            let earned = (all_rows / rescans).max(host.tuning.batch_rows as u64);
+            let earned = (all_rows / rescans).max(batch_rows(host, traces));
             upkeep.credit_rows = all_rows.min(upkeep.credit_rows + earned);
         }
         lacking.retain(|segment| segment.unpacked_bytes <= fragment_bytes(&host.tuning) as u64);
@@ -201,6 +201,11 @@ fn hashes(key: &[Scalar], compiler: &dyn Compiler, rows: &Changes) -> Result<Vec
 /// About the most bytes of rows in one fragment, before they are packed.
 fn fragment_bytes(tuning: &Tuning) -> usize {
     (tuning.output_bytes as usize / 64).min(64 << 20)
+}
+
+/// The rows of some `traces` that make a batch. Fewer are scanned, and are not worth a fragment.
+fn batch_rows(host: &Host, traces: &[Trace]) -> u64 {
+    traces.iter().map(|trace| host.tuning.page_rows(trace) as u64).min().unwrap_or(1)
 }
 
 fn rows(segments: &[Unindexed]) -> u64 {
