@@ -45,7 +45,7 @@ const MARGIN_PART: u64 = 16;
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// The bytes of the large blocks that have been allocated since one of them led to a look.
 static UNSEEN_BYTES: AtomicU64 = AtomicU64::new(0);
-/// How many times the process has been seen above its high-water mark.
+/// How many times the process has been seen above its high-water mark, or with less than all of its cache.
 static SHORTAGES: AtomicU64 = AtomicU64::new(0);
 
 /// What an allocating thread needs for a look.
@@ -202,6 +202,8 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             memory::observe((left_bytes + memory_bytes / MARGIN_PART) as usize, evictable_bytes as usize);
             if bytes > high_water || last_purge.elapsed() > PURGED_WITHIN {
                 (cache_bytes, last_purge) = (0, Instant::now());
+                // What the cache evicts stays in the heap of the thread that allocated it, which may have been idle ever since.
+                SHORTAGES.fetch_add(u64::from(bytes <= high_water && spare_bytes < max_cache_bytes), Relaxed);
             }
             let periods = (low_water.saturating_sub(bytes) / MAX_GROWTH_BYTES).clamp(1, MAX_PERIODS_UNWATCHED);
             std::thread::park_timeout(WATCH_EVERY * periods as u32);

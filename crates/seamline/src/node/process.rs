@@ -14,6 +14,10 @@ use tracing_subscriber::EnvFilter;
 
 use crate::resident::{set_default_purge_delay, trim_heap};
 
+/// How long a thread that has planned a statement waits for the next. Its heap keeps some 6 MiB until it ends, and the threads
+/// take turns. So with tokio's ten seconds, a few statements a second would keep all the threads of the largest burst.
+const STATEMENT_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// The threads that wait for files on behalf of a pool that reads the store, beyond one for each thread of the pool. Each has
@@ -68,6 +72,9 @@ impl Pool {
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
         if let Some(count) = max_file_threads {
             builder.max_blocking_threads(count);
+        }
+        if self == Self::Clients {
+            builder.thread_keep_alive(STATEMENT_THREAD_KEEP_ALIVE);
         }
         builder.on_thread_park(trim_heap);
         Ok(Box::leak(Box::new(builder.build()?)))

@@ -38,6 +38,9 @@ const SLICE: Duration = Duration::from_millis(4);
 /// The length of a turn after which a poll is preempted. That takes another thread, so ordinary polls should end sooner.
 const MAX_TURN: Duration = Duration::from_millis(20);
 
+/// How often a thread without work calls [`Threads::on_idle`] again.
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
+
 /// The bits of a task's state. It is in the queue if it is woken and not running.
 const WOKEN: u8 = 1;
 const RUNNING: u8 = 2;
@@ -54,7 +57,7 @@ pub struct Threads {
     pub stack_bytes: usize,
     /// The runtime for a class's timers, sockets and files.
     pub runtime: Box<dyn Fn(Class) -> Handle + Send + Sync>,
-    /// Is called by a thread that has run out of work.
+    /// Is called by a thread that has run out of work, and now and then until it gets more. Others go on freeing what it has allocated.
     pub on_idle: fn(),
 }
 
@@ -229,8 +232,13 @@ impl Executor {
             let await_turn = || {
                 // A core that was kept for an epoch is free by now.
                 this.dispatch(this.0.state.lock());
-                on_idle();
-                turns.recv()
+                loop {
+                    on_idle();
+                    match turns.recv_timeout(IDLE_PERIOD) {
+                        Err(mpsc::RecvTimeoutError::Timeout) => {}
+                        turn => return turn,
+                    }
+                }
             };
             preemption.call(|| {
                 while let Ok((turn, task)) = turns.recv_timeout(ANTICIPATION).or_else(|_| await_turn()) {
@@ -291,6 +299,18 @@ mod tests {
         let runtime = Handle::current();
         let threads = Threads { stack_bytes: 1 << 20, runtime: Box::new(move |_| runtime.clone()), on_idle: || () };
         Executor::start(cores, threads).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_stays_idle_goes_on_tidying_up() {
+        static CALLED: Notify = Notify::const_new();
+        let runtime = Handle::current();
+        let (runtime, on_idle) = (Box::new(move |_| runtime.clone()), || CALLED.notify_one());
+        let executor = Executor::start(1, Threads { stack_bytes: 1 << 20, runtime, on_idle }).unwrap();
+        executor.pool(Class::Backfills).run(async { Ok(()) }).await.unwrap();
+        for _ in 0..2 {
+            timeout(30 * IDLE_PERIOD, CALLED.notified()).await.unwrap();
+        }
     }
 
     #[tokio::test]
