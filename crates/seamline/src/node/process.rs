@@ -14,10 +14,6 @@ use tracing_subscriber::EnvFilter;
 
 use crate::resident::{set_default_purge_delay, trim_heap};
 
-/// How long a thread that has planned a statement waits for the next. Its heap keeps some 6 MiB until it ends, and the threads
-/// take turns. So with tokio's ten seconds, a few statements a second would keep all the threads of the largest burst.
-const STATEMENT_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_millis(100);
-
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// The threads that wait for files on behalf of a pool that reads the store, beyond one for each thread of the pool. Each has
@@ -26,6 +22,9 @@ const SPARE_READ_THREADS: usize = 3;
 /// The most threads that wait for files on behalf of a coordinator. That is more than it deletes at once, so the log doesn't wait for
 /// deletions. Without a bound, a crowded machine gets hundreds, as a thread that has yet to go idle counts as busy.
 const COORDINATOR_FILE_THREADS: usize = 96;
+/// How long a thread that has planned a statement waits for the next. Its heap keeps some 6 MiB until it ends, and the threads
+/// take turns. So with tokio's ten seconds, a few statements a second would keep all the threads of the largest burst.
+const STATEMENT_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
 
 /// A tokio runtime with one job. A worker computes on its [`Executor`].
 #[derive(Clone, Copy, PartialEq)]
