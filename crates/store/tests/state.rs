@@ -359,7 +359,7 @@ async fn beyond_memory_a_key_costs_a_small_read() {
         (found.keys.len(), store.stats().disk_bytes - before)
     };
     let [(_, large), (found, small)] = [cost(rows(0..20_000, 200)).await, cost(rows(20_000..40_000, 200)).await];
-    assert!(found == 100 && small < 600_000 && large > 2 * small, "{small} and {large} bytes");
+    assert!(found == 100 && small < 700_000 && large > 3 * small, "{small} and {large} bytes");
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,8 +24,9 @@ pub(crate) use self::index::{Index, Route};
 use crate::block::Size;
 use crate::{Block, Key, Layout, Sorted};
 
-/// How much smaller rows are taken to become when packed, until the first block has shown it.
-const GUESSED_COMPRESSION: usize = 3;
+/// How much smaller rows are taken to become when packed, until the first block has shown it. With any more, a first block of
+/// rows that don't shrink at all would be too large to have pages.
+const GUESSED_COMPRESSION: usize = 2;
 /// About the bytes that a block's footer has for each column.
 const FOOTER_BYTES_PER_COLUMN: usize = 12;
 /// A block is this many times as large as what it takes however few its rows are, at least.
