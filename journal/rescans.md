@@ -63,3 +63,5 @@ Shadows are still needed for an outgrown join, and can't be built on a full clus
 
 Once flows were [fused](fused-flows.md), the rescans of the few views that were still broadcast took 3.7 of 62 µs a change at 50M rows, in one profile. So buying came back, beside the limit of 200 ms and in
 a smaller form (`dataflow/host/rescan_times`). Its gain by itself has still not been measured. Views that share a pass widely never buy, as their shares are below a partitioned join's upkeep.
+
+[Local indexes](local-indexes.md) have since replaced most rescans, and the limit of 200 ms.

@@ -432,7 +432,7 @@ fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
     let object = ObjectName::new(Generation(1), 0, 0);
     let (stored, _) = Segment::pack(&layout, &sorted, 10_000, true).unwrap().append_to(object, &mut Vec::new());
-    assert_eq!(stored.extent.checksum, 2_669_563_695, "raise the version, unless only a choice of encodings changed");
+    assert_eq!(stored.extent.checksum, 1_611_120_850, "raise the version, unless only a choice of encodings changed");
 }
 
 #[tokio::test]
@@ -479,8 +479,8 @@ async fn found_by(
     }
     let weighted =
         found.iter().flat_map(|rows| rows.columns[1].as_primitive::<Int64Type>().values().iter().zip(&rows.weights));
-    let mut found =
-        Vec::from_iter(weighted.filter(|(value, _)| values.contains(value)).map(|(value, weight)| value * weight));
+    let copies = |(value, weight): (&i64, &i64)| vec![value * weight.signum(); weight.unsigned_abs() as usize];
+    let mut found = Vec::from_iter(weighted.filter(|(value, _)| values.contains(value)).flat_map(copies));
     found.sort_unstable();
     (found, scanned)
 }
