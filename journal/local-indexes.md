@@ -20,7 +20,7 @@ The index is a cache that is derived from immutable segments (`store/read/local_
 and stored views get it as they are. A *fragment* has the rows of some segments in the order of a 16-bit hash of the key, by a counting sort. Each row names its segment and its partition. A search takes from fragments
 what they have of the trace at hand, and rescans the rest, so it is right whatever has been merged, moved or lost.
 
-**It is paid for by use** (`dataflow/broadcast/indexes`). Each commit with a search earns the right to copy a share of the table, at about the cost of one rescan. No clock is read, and a small side that rests costs nothing.
+**It is paid for by use** (`dataflow/runtime/indexer`). Each commit with a search earns the right to copy a share of the table, at about the cost of one rescan. No clock is read, and a small side that rests costs nothing.
 
 **A key that comes from an earlier join** is followed back through that join's small side (`dataflow/operator/snowflake`). Such a change used to take every row of the large side through all transforms.
 

@@ -1,4 +1,4 @@
-"""A broadcast join whose small side is busy comes to find the large side's rows through an index on each worker's disk."""
+"""A broadcast join whose small side is busy finds the large side's rows through an index on each worker's disk."""
 
 from itertools import count
 from pathlib import Path
@@ -46,7 +46,7 @@ def test_views_stay_exact_through_merges_a_new_column_lost_files_and_a_restart(l
     cluster.pass_commits(2)
     assert not fragments(), "a small side that rests costs nothing"
     change_until_indexed()
-    cluster.sql("ALTER TABLE sales ADD COLUMN note text DEFAULT 'none'", "ALTER TABLE sales ALTER COLUMN id TYPE bigint")
+    cluster.sql("ALTER TABLE sales ADD COLUMN note text DEFAULT 'no'", "ALTER TABLE sales ALTER COLUMN id TYPE bigint")
     change_until_indexed()
     for file in fragments():
         file.unlink(missing_ok=True)

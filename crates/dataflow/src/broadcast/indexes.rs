@@ -1,57 +1,43 @@
 //! The [local indexes](LocalIndex) through which a change to a broadcast join's small side finds its rows of the large side.
 //!
-//! All views that join one arrangement on one key share one. No view waits for it: whatever it lacks is [rescanned](super::Rescan). It is
-//! built in the background, and paid for by use. Each commit before which a ready view has searched by its key earns it the right to
-//! copy some rows, at about the cost of one rescan. So a small side that rests costs nothing, and one that is busy costs at most about
-//! twice its rescans, for a few commits. From then on an epoch scans about one batch of the newest rows, however large the table is.
+//! All views that join one arrangement on one key share one. No view waits for it: whatever it lacks is [rescanned](super::Rescan), until
+//! the worker's `runtime::indexer` has copied that.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::Array;
 use arrow::buffer::NullBuffer;
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_core::expr::Compiler;
-use seamline_core::{Changes, Result, SqlState, memory};
-use seamline_store::{ArrangementId, Indexed, Key, KeyHash, LocalIndex, State, Trace, Unindexed};
+use seamline_core::{Changes, Result};
+use seamline_store::{ArrangementId, Indexed, Key, KeyHash, LocalIndex, Trace};
 
 use super::rescan::evaluate_in_parts;
-use crate::host::panics::contain;
-use crate::host::run_on;
 use crate::scalar::Scalar;
-use crate::{Host, Tuning};
-
-/// Copying one column of a row into an index takes about as long as this many rescans of the row in memory.
-const RESCANS_PER_COPIED_COLUMN: u64 = 3;
-/// The same for a whole row that is read from the disk, where reading is most of either.
-const RESCANS_PER_COPY_FROM_DISK: u64 = 2;
-/// How many times the size of its rows a fragment takes while it is built.
-const COPIES_PER_FRAGMENT: usize = 3;
 
 /// A worker's. They outlive generations, and clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct Indexes(Arc<Mutex<Vec<Arc<Keyed>>>>);
 
-struct Keyed {
-    key: Vec<Scalar>,
-    index: LocalIndex,
+/// The index for one key.
+pub(crate) struct Keyed {
+    pub key: Vec<Scalar>,
+    pub index: LocalIndex,
     /// Whether a ready view has searched by its key since the last commit.
-    is_used: AtomicBool,
-    upkeep: Mutex<Upkeep>,
+    pub is_used: AtomicBool,
+    pub upkeep: Mutex<Upkeep>,
 }
 
 #[derive(Default)]
-struct Upkeep {
+pub(crate) struct Upkeep {
     /// Those that its views read.
-    columns: Vec<usize>,
+    pub columns: Vec<usize>,
     /// How many rows it has earned the right to copy. Never more than its tables have, so it stops following their merges soon after its last use.
-    credit_rows: u64,
+    pub credit_rows: u64,
     /// Whether a fragment has been lost or could not be built. It is then no longer counted on.
-    has_failed: bool,
+    pub has_failed: bool,
 }
 
 /// A ready view's need of an index.
@@ -61,22 +47,12 @@ pub(crate) struct Search<'a> {
     pub columns: &'a [usize],
 }
 
-/// Builds one fragment at a time. It belongs to a generation, as no other keeps the objects that it reads.
-#[derive(Default)]
-pub(crate) struct Indexer {
-    task: Option<BoxFuture<'static, Result<()>>>,
-    /// The arrangements whose indexes are still to take over from their rescans, as of the last commit.
-    awaited: BTreeSet<ArrangementId>,
-}
-
-/// The segments that are to be copied into one index, and their traces, which hold their objects.
-struct Job {
-    keyed: Arc<Keyed>,
-    segments: Vec<Unindexed>,
-    _traces: Vec<Trace>,
-}
-
 impl Indexes {
+    /// Drops those that are not to be `kept`.
+    pub fn retain(&self, kept: impl FnMut(&Arc<Keyed>) -> bool) {
+        self.0.lock().retain(kept);
+    }
+
     /// The parts of `trace` within `range` whose `columns` can be found by `key`, and a trace with the rest of that range.
     pub fn split<'a>(
         &self,
@@ -99,115 +75,18 @@ impl Indexes {
     }
 }
 
-impl Indexer {
-    /// At a commit: drops what none of the ready views' `searches` can use any more, and starts on what has been earned.
-    pub fn follow<'a>(&mut self, host: &Host, state: &State, searches: impl Iterator<Item = Search<'a>> + Clone) {
-        self.task.take_if(|task| task.now_or_never().is_some());
-        self.awaited.clear();
-        let has_memory = memory::available() / COPIES_PER_FRAGMENT > fragment_bytes(&host.tuning);
-        let has_room = has_memory && host.store.has_room_for_local_objects();
-        let mut jobs = Vec::new();
-        host.broadcasts.indexes.0.lock().retain(|keyed| {
-            let is_served =
-                |it: &Search| it.key == keyed.key && state.trace(it.scanned).layout() == keyed.index.layout();
-            let served = Vec::from_iter(searches.clone().filter(is_served));
-            let scanned = BTreeSet::from_iter(served.iter().map(|search| search.scanned));
-            let columns = BTreeSet::from_iter(served.iter().flat_map(|search| search.columns).copied());
-            let traces = Vec::from_iter(scanned.iter().map(|&id| state.trace(id)));
-            let lacking = keyed.earn(host, &traces, columns.into_iter().collect());
-            if has_room && rows(&lacking) >= batch_rows(host, &traces) {
-                self.awaited.extend(scanned.iter().filter(|_| !keyed.upkeep.lock().has_failed));
-                let segments = if self.task.is_none() { keyed.spend(lacking) } else { Vec::new() };
-                jobs.extend((!segments.is_empty()).then(|| Job { keyed: keyed.clone(), segments, _traces: traces }));
-            }
-            !served.is_empty()
-        });
-        if !jobs.is_empty() {
-            let host = host.in_background();
-            self.task = Some(run_on(host.background.clone(), async move {
-                for job in jobs {
-                    if let Err(error) = contain(job.run(&host)).await {
-                        tracing::debug!(%error, "a local index was not extended");
-                        job.keyed.upkeep.lock().has_failed |= error.state != SqlState::UNAVAILABLE;
-                    }
-                }
-                Ok(())
-            }));
-        }
-    }
-
-    /// Whether the rescans of an arrangement are about to end, without any other plan.
-    pub fn is_awaited(&self, scanned: ArrangementId) -> bool {
-        self.awaited.contains(&scanned)
-    }
-}
-
 impl Keyed {
-    /// Follows its `traces`, of which these `columns` are now read, and credits its use. Returns the segments that it lacks.
-    fn earn(&self, host: &Host, traces: &[Trace], columns: Vec<usize>) -> Vec<Unindexed> {
-        let (mut upkeep, (mut lacking, has_lost)) = (self.upkeep.lock(), self.index.follow(traces, &columns));
-        // What it had earned was for following merges, and not for starting again.
-        if has_lost || columns.iter().any(|column| !upkeep.columns.contains(column)) {
-            upkeep.credit_rows = 0;
+    /// The hash of each row's key, unless that has a NULL.
+    pub fn hashes(&self, compiler: &dyn Compiler, rows: &Changes) -> Result<Vec<Option<KeyHash>>> {
+        let mut all = Vec::with_capacity(rows.len());
+        for (_, keys) in evaluate_in_parts(&self.key, compiler, rows) {
+            let keys = keys?;
+            let nulls = keys.columns.iter().fold(None, |nulls, it| NullBuffer::union(nulls.as_ref(), it.nulls()));
+            let has_value = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+            all.extend(
+                LocalIndex::hashes(&keys).into_iter().enumerate().map(|(row, hash)| has_value(row).then_some(hash)),
+            );
         }
-        (upkeep.columns, upkeep.has_failed) = (columns, upkeep.has_failed || has_lost);
-        if self.is_used.swap(false, Relaxed) {
-            let all_rows = traces.iter().map(Trace::stored_rows).sum::<u64>();
-            let rescans = match traces.iter().map(Trace::bytes_in_bucket).sum::<u64>() > host.store.cache_bytes() {
-                true => RESCANS_PER_COPY_FROM_DISK,
-                false => RESCANS_PER_COPIED_COLUMN * (upkeep.columns.len() as u64 + 1),
-            };
-            let earned = (all_rows / rescans).max(batch_rows(host, traces));
-            upkeep.credit_rows = all_rows.min(upkeep.credit_rows + earned);
-        }
-        lacking.retain(|segment| segment.unpacked_bytes <= fragment_bytes(&host.tuning) as u64);
-        lacking
+        Ok(all)
     }
-
-    /// As many of some `segments` as it has credit for.
-    fn spend(&self, mut segments: Vec<Unindexed>) -> Vec<Unindexed> {
-        let credit_rows = &mut self.upkeep.lock().credit_rows;
-        let is_paid =
-            |segment: &&Unindexed| credit_rows.checked_sub(segment.rows).map(|left| *credit_rows = left).is_some();
-        segments.truncate(segments.iter().take_while(is_paid).count());
-        segments
-    }
-}
-
-impl Job {
-    async fn run(&self, host: &Host) -> Result<()> {
-        let (columns, mut segments) = (self.keyed.upkeep.lock().columns.clone(), &self.segments[..]);
-        while !segments.is_empty() && host.store.has_room_for_local_objects() {
-            let hash = |rows: &Changes| hashes(&self.keyed.key, &*host.compiler, rows);
-            let size = (&columns[..], fragment_bytes(&host.tuning));
-            segments = &segments[self.keyed.index.add(&host.store, segments, size, hash).await?..];
-        }
-        Ok(())
-    }
-}
-
-/// The hash of each row's `key`, unless that has a NULL.
-fn hashes(key: &[Scalar], compiler: &dyn Compiler, rows: &Changes) -> Result<Vec<Option<KeyHash>>> {
-    let mut all = Vec::with_capacity(rows.len());
-    for (_, keys) in evaluate_in_parts(key, compiler, rows) {
-        let keys = keys?;
-        let nulls = keys.columns.iter().fold(None, |nulls, it| NullBuffer::union(nulls.as_ref(), it.nulls()));
-        let has_value = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-        all.extend(LocalIndex::hashes(&keys).into_iter().enumerate().map(|(row, hash)| has_value(row).then_some(hash)));
-    }
-    Ok(all)
-}
-
-/// About the most bytes of rows in one fragment, before they are packed.
-fn fragment_bytes(tuning: &Tuning) -> usize {
-    (tuning.output_bytes as usize / 64).min(64 << 20)
-}
-
-/// The rows of some `traces` that make a batch. Fewer are scanned, and are not worth a fragment.
-fn batch_rows(host: &Host, traces: &[Trace]) -> u64 {
-    traces.iter().map(|trace| host.tuning.page_rows(trace) as u64).min().unwrap_or(1)
-}
-
-fn rows(segments: &[Unindexed]) -> u64 {
-    segments.iter().map(|segment| segment.rows).sum()
 }

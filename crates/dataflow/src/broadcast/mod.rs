@@ -19,7 +19,7 @@ pub(crate) use self::build_side::{Access, BuildSide};
 use self::cache::Cache;
 pub(crate) use self::hash_table::HashTable;
 use self::indexes::Indexes;
-pub(crate) use self::indexes::{Indexer, Search};
+pub(crate) use self::indexes::{Keyed, Search};
 pub(crate) use self::integer_index::NO_MATCH;
 pub(crate) use self::rent::Rent;
 pub(crate) use self::rescan::Rescan;

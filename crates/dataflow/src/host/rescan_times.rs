@@ -1,6 +1,6 @@
 //! Which views have outgrown their broadcast joins, by the processor time that finding the large side's rows has taken.
 //!
-//! A [local index](crate::broadcast::Indexer) makes that time follow the rows that are found. Three cases are left: a key that the large
+//! A [local index](seamline_store::LocalIndex) makes that time follow the rows that are found. Three cases are left: a key that the large
 //! side doesn't have by itself, a worker without room for the index, and keys with so many rows that the query had better sum those first.
 //!
 //! There, searching is renting and a partitioned join is buying, as in the ski rental problem. A view buys once its searches have cost as

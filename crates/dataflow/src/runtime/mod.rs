@@ -17,6 +17,7 @@ mod definitions;
 mod evolve;
 mod fusion;
 mod hot_state;
+mod indexer;
 mod output_queues;
 mod pacing;
 mod rebuild;
@@ -104,7 +105,7 @@ pub struct Dataflow {
     reservations: Reservations,
     pacing: Pacing,
     slow_rescans: SlowRescans,
-    indexer: crate::broadcast::Indexer,
+    indexer: indexer::Indexer,
     refills: refills::Refills,
     gains: Gains,
     fusions: Fusions,

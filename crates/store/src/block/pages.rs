@@ -68,7 +68,7 @@ impl Block {
         pieces.extend([self.footer_start(), whole.len() - self.footer_start()]);
         bytes.extend_from_slice(&whole[self.footer_start()..]);
         bytes.extend(pieces.iter().flat_map(|&number| (number as u16).to_le_bytes()));
-        bytes.extend((VERSION << FOOTER_LENGTH_BITS | 2 * pieces.len() as u32).to_le_bytes());
+        bytes.extend((VERSION << FOOTER_LENGTH_BITS | (2 * pieces.len()) as u32).to_le_bytes());
         Paged { bytes, pages }
     }
 
@@ -152,7 +152,8 @@ mod tests {
             for (first, place) in pages {
                 let page = Block::open(Bytes::copy_from_slice(&bytes[place])).unwrap();
                 page.check_strings().unwrap();
-                let (own, read) = (sorted.slice(first..first + page.rows()), Block::merge(&layout, &[page.clone()]));
+                let (own, read) =
+                    (sorted.slice(first..first + page.rows()), Block::merge(&layout, std::slice::from_ref(&page)));
                 assert_eq!((read.partitions(), read.changes()), (own.partitions(), own.changes()));
                 let (size, packed) = (page.size(), Block::pack(&own).size());
                 assert_eq!((size.net_rows, size.retractions), (packed.net_rows, packed.retractions));
