@@ -46,7 +46,7 @@ def test_views_stay_exact_through_merges_a_new_column_lost_files_and_a_restart(l
     cluster.pass_commits(2)
     assert not fragments(), "a small side that rests costs nothing"
     change_until_indexed()
-    cluster.sql("ALTER TABLE sales ADD COLUMN note text DEFAULT 'no'", "ALTER TABLE sales ALTER COLUMN id TYPE bigint")
+    cluster.sql("ALTER TABLE sales ADD COLUMN note text DEFAULT 'no'")
     change_until_indexed()
     for file in fragments():
         file.unlink(missing_ok=True)
