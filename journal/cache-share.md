@@ -21,7 +21,7 @@ All figures are of `7216076e` under that load, with mimalloc's options set in it
    A worker now purges from 64 KiB on, unless it is far below its memory. The price is that its huge pages are split: 30 to 80 MiB of them were left, against 150 to 200.
 2. **Freed pages are kept for four seconds,** and count against the cache. Purging at once gave it 75 MiB more, and saved a tenth of the reads. But loading took 10.5 and 11.8 s against 4.7 to 5.6, so it was not taken.
 3. **Evictions leave the allocator's pages of 512 KiB sparse.** Even with purges at once, 450 MiB were neither live nor given back. That this is their cause is inferred, and was not measured page by page.
-   **It remains.** The cure is a pool of the cache's own, with frames of one size.
+   [It was not.](#the-memory-was-in-idle-threads-heaps)
 
 ## Reads
 
@@ -29,3 +29,24 @@ A read from the disk cache no longer clears its buffers first. That was not time
 
 **Smaller pages were not built, so the goal of 40 kB for a change is missed.** A block is the unit of checksums, of the cache and of decoding. Blocks of 8 KiB [make scans up to 2.4 times slower](paged-storage.md#the-sizes-of-blocks-compared),
 and those of 3.75 KiB [read no less from the device](random-keys.md) than those of 7.5. Reading a page of a large block takes a new format, with a checksum for each.
+
+[Pages](pages.md) have since been built.
+
+## The memory was in idle threads' heaps
+
+With 900 views and `--memory 1GiB` the cache was still at its least, 32 MiB. The process had 780 MiB resident, and 130 live. A walk of the allocator's pages found 668 MiB in pages that threads owned, of which 119 were in use.
+
+**Wrong guess:** *evictions leave the pages sparse,* the third cause above. A pool of frames was therefore not built.
+
+| tried, for 18 s each in one run | resident, MiB | cache |
+| --- | --: | --: |
+| nothing | 751 to 800 | 31 |
+| each thread trims its heap once a second, as it runs out of work | 733 to 764 | 31 |
+| and gives its pages up to the other threads | 719 to 736 | 31 |
+| and freed pages are purged at once | 701 to 732 | 31 to 59 |
+| a debugger has every sleeping thread trim its heap, once | from 706 to 424 | 300, seconds later |
+
+None of the first three reaches a thread that doesn't wake. Some 42 threads that had planned the views' statements held 5 to 7 MiB each. tokio hands work to its idle threads in turn, so a few statements a second kept all of them from ending.
+The idle threads of backfills and reads held 50 MiB more: the cache had evicted their blocks, and only a page's owner can release it.
+
+Threads for statements now end after 100 ms without work. The executor's idle threads look every 2 s whether to trim their heaps, and are asked to every 5 s while the cache has less than its share.
