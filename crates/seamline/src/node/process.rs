@@ -22,6 +22,9 @@ const SPARE_READ_THREADS: usize = 3;
 /// The most threads that wait for files on behalf of a coordinator. That is more than it deletes at once, so the log doesn't wait for
 /// deletions. Without a bound, a crowded machine gets hundreds, as a thread that has yet to go idle counts as busy.
 const COORDINATOR_FILE_THREADS: usize = 96;
+/// How long a thread that has planned a statement waits for the next. Its heap keeps some 6 MiB until it ends, and the threads
+/// take turns. So with tokio's ten seconds, a few statements a second would keep all the threads of the largest burst.
+const STATEMENT_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
 
 /// A tokio runtime with one job. A worker computes on its [`Executor`].
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +71,9 @@ impl Pool {
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
         if let Some(count) = max_file_threads {
             builder.max_blocking_threads(count);
+        }
+        if self == Self::Clients {
+            builder.thread_keep_alive(STATEMENT_THREAD_KEEP_ALIVE);
         }
         builder.on_thread_park(trim_heap);
         Ok(Box::leak(Box::new(builder.build()?)))

@@ -1,11 +1,13 @@
 //! Reads of stored segments: what they find, and how many reads that takes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
 use arrow::compute::take;
+use arrow::datatypes::Int64Type;
 use rand::prelude::*;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Generation, ObjectName};
@@ -13,7 +15,7 @@ use seamline_core::{Changes, Generation, ObjectName};
 use crate::segment::Segment;
 use crate::storage::store::Access;
 use crate::trace::run::Run;
-use crate::{Bucket, Cut, Found, Key, Layout, Sorted, Store, Trace};
+use crate::{Bucket, Cut, Found, Key, Layout, LocalIndex, Sorted, Store, Trace};
 
 /// The columns of some keys, from a number for each.
 type Keys = fn(&[i64]) -> Vec<ArrayRef>;
@@ -54,13 +56,24 @@ fn start(bucket: &Bucket, folder: &Path) -> Store {
 }
 
 /// Stores the rows as one run, in segments of `segment_rows`.
-async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
+async fn stored(store: &Store, rows: &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
+    stored_as(store, rows, (segment_rows, block_bytes), |segment, _| segment).await
+}
+
+/// The same, with something done to each segment first.
+async fn stored_as(
+    store: &Store,
+    (layout, sorted): &(Layout, Sorted),
+    (segment_rows, block_bytes): (usize, usize),
+    finish: fn(Segment, &Layout) -> Segment,
+) -> Trace {
     let sequence = store.bucket().list().await.unwrap().len() as u64;
     let (object, mut bytes, mut run) = (ObjectName::new(Generation(1), 0, sequence), Vec::new(), Run::default());
     for start in (0..sorted.len()).step_by(segment_rows) {
         let segment =
             Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes, true)
                 .unwrap();
+        let segment = finish(segment, layout);
         let (place, _) = segment.append_to(object, &mut bytes);
         run.push(layout, segment, place, usize::MAX);
     }
@@ -476,7 +489,7 @@ fn a_segment_is_stored_as_it_always_was() {
     let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
     let object = ObjectName::new(Generation(1), 0, 0);
     let (stored, _) = Segment::pack(&layout, &sorted, 10_000, true).unwrap().append_to(object, &mut Vec::new());
-    assert_eq!(stored.extent.checksum, 2_669_563_695, "raise the version, unless only a choice of encodings changed");
+    assert_eq!(stored.extent.checksum, 1_611_120_850, "raise the version, unless only a choice of encodings changed");
 }
 
 #[tokio::test]
@@ -497,4 +510,125 @@ async fn texts_that_are_merged_by_their_codes_are_stored_like_any_others() {
         2_736_338_715,
         "raise the version, unless only a choice of encodings changed"
     );
+}
+
+/// The second columns of the rows of `trace` in `range` that have one of some `values` there, by way of an `index` on that column;
+/// and how many rows had to be scanned for them.
+async fn found_by(
+    index: &LocalIndex,
+    store: &Store,
+    (trace, range): (&Trace, &Range<Key>),
+    values: &[i64],
+) -> (Vec<i64>, usize) {
+    let keys = Changes { columns: vec![integers(values, Some)], weights: vec![1; values.len()].into() };
+    let hashes = Vec::from_iter(BTreeSet::from_iter(LocalIndex::hashes(&keys)));
+    let (indexed, rest) = index.split(trace, range, &[1]);
+    let (mut found, mut scanned, mut rest) = (Vec::new(), 0, vec![rest]);
+    for part in &indexed {
+        match part.rows(store, &hashes, (&[1], 1000)).await {
+            Some(batches) => found.extend(batches),
+            None => rest.push(part.trace()),
+        }
+    }
+    for trace in rest {
+        found.push(trace.page(store, range, usize::MAX, Cut::Anywhere).await.unwrap().sorted(None).changes().clone());
+        scanned += found[found.len() - 1].len();
+    }
+    let weighted =
+        found.iter().flat_map(|rows| rows.columns[1].as_primitive::<Int64Type>().values().iter().zip(&rows.weights));
+    let copies = |(value, weight): (&i64, &i64)| vec![value * weight.signum(); weight.unsigned_abs() as usize];
+    let mut found = Vec::from_iter(weighted.filter(|(value, _)| values.contains(value)).flat_map(copies));
+    found.sort_unstable();
+    (found, scanned)
+}
+
+#[tokio::test]
+async fn a_local_index_finds_what_a_scan_does_in_any_part_of_its_segments_and_after_its_file_is_lost() {
+    let (rng, folder) = (&mut StdRng::seed_from_u64(0), tempfile::tempdir().unwrap());
+    let (store, all) = (start(&bucket(), folder.path()), rows(PLAIN, &Vec::from_iter(0..20_000), 1));
+    let (trace, values) = (stored(&store, &all, 700, 400).await, Vec::from_iter((0..20_000).step_by(7)));
+    let [index, empty] = [(); 2].map(|()| LocalIndex::new(trace.layout().clone()));
+    let mut lacking = index.follow(std::slice::from_ref(&trace), &[1]).0;
+    while !lacking.is_empty() {
+        let hash = |rows: &Changes| Ok(LocalIndex::hashes(&rows.project(&[1])).into_iter().map(Some).collect());
+        lacking.drain(..index.add(&store, &lacking, (&[1], 100_000), hash).await.unwrap());
+    }
+    assert_eq!(found_by(&index, &store, (&trace, &Key::everything()), &values).await, (values.clone(), 0));
+
+    let (run, had) = (&trace.runs[0], BTreeSet::from_iter(0..300));
+    let moved = Arc::new(run.restricted_to(&BTreeSet::from_iter((0..300).step_by(3)), &had).unwrap());
+    let others = [vec![moved], Vec::from_iter(run.slice(5..11)), vec![run.clone(); 2], vec![Arc::new(run.negated())]];
+    for other in others.map(|runs| Trace::new(trace.layout().clone(), runs)) {
+        for _ in 0..20 {
+            let mut ends = [(); 2].map(|()| match rng.random_bool(0.5) {
+                true => Key::start_of(rng.random_range(0..=300)),
+                false => all.1.rows(&all.0).key(rng.random_range(0..20_000)),
+            });
+            ends.sort();
+            let part = (&other, &(ends[0].clone()..ends[1].clone()));
+            assert_eq!(
+                found_by(&index, &store, part, &values).await.0,
+                found_by(&empty, &store, part, &values).await.0
+            );
+        }
+    }
+
+    std::fs::remove_dir_all(folder.path()).unwrap();
+    let store = start(store.bucket(), folder.path());
+    assert_eq!(found_by(&index, &store, (&trace, &Key::everything()), &values).await, (values, 20_000));
+    let (lacking, has_lost) = index.follow(std::slice::from_ref(&trace), &[1]);
+    assert_eq!((lacking.len(), has_lost), (trace.runs[0].entries.len(), true));
+}
+
+#[tokio::test]
+async fn pages_give_the_same_rows_as_one_block_in_memory_whatever_their_keys_and_wherever_they_are_read_from() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (keys, distinct) in AWKWARD.into_iter().chain([PLAIN, URLS]).flat_map(|it| [20, 50_000].map(|n| (it, n))) {
+        let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
+        let all = rows(keys, &Vec::from_iter((0..20_000).map(|_| rng.random_range(-distinct..distinct))), 4);
+        let trace = stored_as(&start(&bucket, folder.path()), &all, (12_000, 30 << 10), Segment::in_pages).await;
+        let plain = trace.blank().with(&all.1);
+        for (round, count) in [1, 1, 2, 5, 5, 30, 300, 5, 5].into_iter().enumerate() {
+            let store = start(&bucket, folder.path());
+            if round == 7 {
+                // The cache takes its files to be there, so pages are fetched by themselves.
+                store
+                    .make_local(&Vec::from_iter(trace.runs[0].entries.iter().flat_map(|it| it.segment())))
+                    .await
+                    .unwrap();
+                let roots = Vec::from_iter(trace.runs[0].entries.iter().flat_map(|it| Some(it.segment()?.root())));
+                store.parts(&roots, Access::Lookup).await.unwrap();
+                std::fs::read_dir(folder.path())
+                    .unwrap()
+                    .for_each(|it| std::fs::write(it.unwrap().path(), []).unwrap());
+            }
+            let some = UInt32Array::from_iter_values((0..count).map(|_| rng.random_range(0..all.1.len() as u32)));
+            let keys = Sorted::new(&all.0, &all.1.changes().take(&some), 300).keys(&all.0);
+            let (ours, theirs) =
+                (trace.locate(&store, &keys).await.unwrap(), plain.locate(&store, &keys).await.unwrap());
+            assert_eq!((ours.rows(), ours.weights()), (theirs.rows(), theirs.weights()));
+            assert_eq!(ours.first(3).await.unwrap().changes, theirs.first(3).await.unwrap().changes);
+            assert_eq!(ours.all(None).await.unwrap().changes, theirs.all(None).await.unwrap().changes);
+        }
+        let page = trace.page(&start(&bucket, folder.path()), &Key::everything(), usize::MAX, Cut::Anywhere).await;
+        assert_eq!(page.unwrap().sorted(None).changes(), all.1.changes());
+    }
+}
+
+#[tokio::test]
+async fn a_cold_key_costs_one_page_and_pages_add_under_a_tenth_to_what_is_stored() {
+    let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
+    let (store, all) = (start(&bucket, folder.path()), rows(PLAIN, &Vec::from_iter(0..200_000), 5));
+    let whole = stored(&store, &all, 200_000, 30 << 10).await;
+    let trace = stored_as(&store, &all, (200_000, 30 << 10), Segment::in_pages).await;
+    assert!(trace.bytes_in_bucket() < whole.bytes_in_bucket() / 10 * 11);
+
+    let (store, key) = (start(&bucket, folder.path()), |row: usize| all.1.slice(row..row + 1).keys(&all.0));
+    trace.lookup(&store, &key(0)).await.unwrap();
+    let before = store.stats();
+    for row in (1..=20).map(|number| number * 9_001) {
+        assert_eq!(trace.lookup(&store, &key(row)).await.unwrap().changes, *all.1.slice(row..row + 1).changes());
+    }
+    let (reads, bytes) = (store.stats().disk_reads - before.disk_reads, store.stats().disk_bytes - before.disk_bytes);
+    assert!(reads == 20 && bytes < 20 * 5_000, "{bytes} bytes in {reads} reads");
 }

@@ -14,12 +14,10 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use seamline_core::memory::{self, Holder, Queue, Turn};
-use seamline_core::plan::SortKey;
 use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -43,9 +41,6 @@ const LARGE_PAGE_LEASE: Duration = Duration::from_secs(1);
 const ALIKE_BYTES: usize = 512;
 /// How many times as large a segment may be for that.
 const ALIKE_GROWTH: usize = 4;
-/// How many times smaller a block may be that is made for lookups from the disk, and the least that it has for each column.
-const SMALL_BLOCK_DIVISOR: usize = 4;
-const MIN_BLOCK_BYTES_PER_COLUMN: usize = 512;
 /// A trace of up to a segment's bytes over this is read [whole](super::whole).
 const SMALL_TRACE_DIVISOR: usize = 4;
 /// One of up to a segment's bytes over this is merged at once by its writer, as a task of its own would cost a large part of that.
@@ -217,7 +212,7 @@ impl Writer<'_> {
                 continue;
             }
             let (is_whole, is_vital) = (range == Key::everything(), trace.layout.is_vital());
-            let block_bytes = block_bytes(&self.objects.sizes, &trace.layout, is_beyond_memory);
+            let block_bytes = self.objects.sizes.packed_block_bytes;
             if let Some(block) = trace.as_block().filter(|it| is_whole && it.bytes().len() <= 2 * block_bytes) {
                 let segment = Segment::of_block(&trace.layout, block.clone());
                 segment.into_iter().for_each(|segment| self.append(&trace.layout, segment, &mut runs[index], 0));
@@ -277,6 +272,9 @@ impl Writer<'_> {
                     (None, Some(block)) => Segment::of_block(&layout, block.clone()),
                     (None, None) => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
                 };
+                let paged_layout = (is_beyond_memory && is_probed).then(|| trace.layout.clone());
+                let merge =
+                    move || merge().map(|segment| paged_layout.as_deref().into_iter().fold(segment, Segment::in_pages));
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
@@ -396,19 +394,6 @@ impl Writer<'_> {
             joined(self.uploads.join_next().await.expect("an upload"))?;
         }
         Ok(())
-    }
-}
-
-/// The size of the blocks of a new run, once they are packed.
-///
-/// Keys of text or UUIDs change in no order. So on a worker whose state `is_beyond_memory` each change reads a block from the
-/// disk, which serves about twice as many small ones. Scans pay for each block, and more for each of its columns.
-fn block_bytes(sizes: &Sizes, layout: &Layout, is_beyond_memory: bool) -> usize {
-    let is_string = |by: &SortKey| matches!(layout.types()[by.column], DataType::Utf8 | DataType::Binary);
-    let usual = sizes.packed_block_bytes;
-    match is_beyond_memory && layout.key().iter().any(is_string) {
-        true => (layout.types().len() * MIN_BLOCK_BYTES_PER_COLUMN).clamp(usual / SMALL_BLOCK_DIVISOR, usual),
-        false => usual,
     }
 }
 
