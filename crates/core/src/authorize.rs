@@ -94,6 +94,7 @@ impl Rights<'_> {
             | Command::Recopy(..)
             | Command::Retype(..)
             | Command::ForgetSlot(_)
+            | Command::Respread(_)
             | Command::Fenced(..)
             | Command::AfterWrite(..) => self.require(&Need::Role(Role::Admin)),
         }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::RelationId;
 use crate::plan::SortKey;
+use crate::skew::{Deal, Salting};
 
 /// The shape of an index, in terms of the columns of the relation that it is on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,9 @@ pub struct Index {
     order: Vec<SortKey>,
     /// The other columns that it has.
     rest: BTreeSet<usize>,
+    /// How the rows of its hot keys are spread, if it has any. Their salt is stored after its columns, and ends the stored key.
+    #[serde(default)]
+    pub salting: Option<Salting>,
 }
 
 /// An input of one of a view's operators that is just some rows and columns of a relation, by a key that it lacks.
@@ -37,8 +41,9 @@ pub struct IndexCandidate {
     pub supply: Supply,
     /// The fraction of the rows that a private copy had when the view became ready, unless there were none.
     pub fraction: Option<f32>,
-    /// Hashes of the keys whose rows are spread over all workers. With any, it is met by a private copy.
-    pub hot_keys: Vec<u16>,
+    /// The number of the view's [skew](crate::catalog::View::skews) that gives its index a salting, if that has one.
+    #[serde(default)]
+    pub skew: Option<usize>,
 }
 
 /// How an [`IndexCandidate`] is met.
@@ -61,7 +66,7 @@ pub struct Truncation {
     pub number: usize,
     /// The index that it would otherwise be a candidate for, if any.
     pub index: Option<Index>,
-    /// See [`IndexCandidate::hot_keys`].
+    /// Short hashes of the keys whose rows are spread over all workers.
     pub hot_keys: Vec<u16>,
 }
 
@@ -70,12 +75,27 @@ impl Index {
     pub fn new(on: RelationId, key: Vec<usize>, order: &[SortKey], columns: impl IntoIterator<Item = usize>) -> Self {
         let mut seen: BTreeSet<_> = key.iter().copied().collect();
         let order = order.iter().copied().filter(|by| seen.insert(by.column)).collect();
-        Self { on, key, order, rest: columns.into_iter().filter(|column| !seen.contains(column)).collect() }
+        let rest = columns.into_iter().filter(|column| !seen.contains(column)).collect();
+        Self { on, key, order, rest, salting: None }
+    }
+
+    /// The same with this `salting`, and with any columns that it lacks for that.
+    pub fn salted(self, salting: Salting) -> Self {
+        Self { salting: Some(salting), ..self }
+    }
+
+    /// Whether it has the rows of hot keys several times. Only a join can read such an index.
+    pub fn has_copies(&self) -> bool {
+        self.salting.as_ref().is_some_and(|salting| salting.deal == Deal::Copies)
     }
 
     /// The order of a key's rows, which goes on through all its columns.
     pub fn order(&self) -> impl Iterator<Item = SortKey> {
-        self.order.iter().copied().chain(self.rest.iter().copied().map(SortKey::ascending))
+        let has = |column: &usize| {
+            self.key.contains(column) || self.rest.contains(column) || self.order.iter().any(|by| by.column == *column)
+        };
+        let for_salts = self.salting.iter().flat_map(Salting::columns).filter(move |column| !has(column));
+        self.order.iter().copied().chain(self.rest.iter().chain(for_salts).copied().map(SortKey::ascending))
     }
 
     /// Its key, and then the columns that order a key's rows: what `CREATE INDEX` lists.
@@ -105,6 +125,11 @@ impl Index {
 
     /// Whether it can stand in for `other`.
     pub fn covers(&self, other: &Self) -> bool {
+        self.salting == other.salting && self.has_rows_of(other)
+    }
+
+    /// Whether it could, if the two had the same salting.
+    pub fn has_rows_of(&self, other: &Self) -> bool {
         self.is_like(other)
             && self.order().take(other.order.len()).eq(other.order.iter().copied())
             && other.rest.iter().all(|&column| self.place(column).is_some())
@@ -114,6 +139,7 @@ impl Index {
     pub fn merged(&self, other: &Self) -> Option<Self> {
         let longer = if self.order.len() < other.order.len() { other } else { self };
         let merged = Self::new(self.on, self.key.clone(), &longer.order, [self.columns(), other.columns()].concat());
+        let merged = Self { salting: self.salting.clone(), ..merged };
         (merged.covers(self) && merged.covers(other)).then_some(merged)
     }
 }

@@ -25,6 +25,7 @@ mod revocation;
 pub mod rights;
 pub mod seed;
 pub mod semantics;
+pub mod skew;
 pub mod source;
 pub mod source_writer;
 pub mod statistics;

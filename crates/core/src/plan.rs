@@ -204,7 +204,7 @@ impl Plan {
     }
 
     /// Turns its broadcast joins into partitioned ones; but for those without a key, whose rows would all meet on one worker.
-    pub(crate) fn partition_joins(&mut self) {
+    pub fn partition_joins(&mut self) {
         if let Self::Join { on, strategy: strategy @ JoinStrategy::Broadcast, .. } = self
             && !on.is_empty()
         {

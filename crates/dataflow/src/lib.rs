@@ -35,7 +35,7 @@ mod write;
 pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
 pub use graph::{
-    Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, inherit_key, list_index_candidates,
+    Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, find_later_hot_keys, inherit_key, list_index_candidates,
     list_seeds, pending_of, replan,
 };
 pub use host::pages::Pages;

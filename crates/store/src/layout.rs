@@ -161,7 +161,7 @@ impl Layout {
     }
 
     /// The hash of each row's key.
-    pub(crate) fn key_hashes(&self, rows: &Changes) -> Vec<u64> {
+    pub fn key_hashes(&self, rows: &Changes) -> Vec<u64> {
         let mut hashes = vec![0; rows.len()];
         self.key().iter().for_each(|&by| Column::new(&rows.columns, by).hash_into(&mut hashes));
         hashes

@@ -30,13 +30,13 @@ marks! {
 
     IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
 
-    BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
+    BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread HotKeyCopied SaltedIndexShared
 
     RowsDropped GroupRanOut
 
     TotalsPending TrailedWithTotalsPending
 
-    RebuiltForBacklog RebuiltWhenOutgrown RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
+    RebuiltForBacklog RebuiltWhenOutgrown RebuiltForHotKeys RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade
 
     WritersHeldBack BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt

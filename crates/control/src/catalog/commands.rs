@@ -228,6 +228,7 @@ fn decide_one(catalog: &Catalog, rights: &Rights, command: Command) -> Result<De
             if unfinished { cancel(catalog, id) } else { Ok(Decision::default()) }
         }
         Command::Refresh(id) => Ok((refresh(catalog, id), Outcome::default())),
+        Command::Respread(it) => Ok((Vec::from_iter(shadows::respread(catalog, *it)), Outcome::default())),
         Command::SetRateLimit(name, limit) => {
             let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
             Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
@@ -508,7 +509,7 @@ fn rename_relation(catalog: &Catalog, id: RelationId, relation: &Relation, to: S
     renamed.into_iter().map(|(id, to)| check_free(catalog, &to).map(|()| Definition::Rename(id, to))).collect()
 }
 
-fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
+fn create(catalog: &Catalog, mut relation: Relation, if_not_exists: bool) -> Result<Decision> {
     catalog.upstream_types(&relation)?;
     if let Err(taken) = check_free(catalog, &relation.name) {
         let is_skipped = if_not_exists && taken.state == SqlState::DUPLICATE_RELATION;
@@ -525,6 +526,9 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
         if needed.view().is_some_and(|view| view.inherited_key.is_some()) {
             check_settled(needed)?;
         }
+    }
+    if let Kind::View(view) = &mut relation.kind {
+        view.adopt_saltings(catalog);
     }
     let id = catalog.next_id();
     Ok((vec![Definition::Create(id, relation)], Outcome { relations: vec![id], notices: Vec::new() }))

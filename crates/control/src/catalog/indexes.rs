@@ -23,7 +23,7 @@ const USUAL_FRACTION: f32 = 0.25;
 pub fn choose(catalog: &Catalog, view: &View, index_candidate: &IndexCandidate) -> Supply {
     if index_candidate.supply != Supply::Open {
         return index_candidate.supply.clone();
-    } else if !view.shares_indexes || !index_candidate.hot_keys.is_empty() {
+    } else if !view.shares_indexes {
         return Supply::Private;
     }
     match best(&ready(catalog), &index_candidate.index) {

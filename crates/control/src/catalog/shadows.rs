@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewState};
+use seamline_core::skew::Respread;
 use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
 
 /// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.
@@ -43,7 +44,7 @@ pub(crate) fn observe(
         definitions.extend(ended.map(|(shadow, ..)| Definition::Drop(*shadow)));
         if let Some(cause) = wanted {
             // Workers needn't say again that the view's own plan is outgrown.
-            let is_replanned = |it: &&View| it.plan != view.plan || it.truncations != view.truncations;
+            let is_replanned = |it: &&View| (&it.plan, &it.truncations, &it.skews) != (&view.plan, &view.truncations, &view.skews);
             let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
             let view = outgrown.map_or_else(|| planned.clone(), |outgrown| partitioned(view, outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
@@ -79,6 +80,15 @@ fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
 
 fn partitioned(view: &View, Outgrown { key, index_candidates, .. }: &Outgrown) -> View {
     View { index_candidates: index_candidates.clone(), ..view.without_broadcasts(key.clone()) }
+}
+
+/// Gives a view a shadow with other hot keys, if it is still as it was when those were chosen.
+pub(super) fn respread(catalog: &Catalog, respread: Respread) -> Option<Definition> {
+    let Respread { view: of, state_version, key, skews, index_candidates } = respread;
+    let relation = catalog.get(of).filter(|it| it.state_version() == state_version)?;
+    let mut view = View { inherited_key: Some(key), skews, index_candidates, ..catalog.respreadable(of)?.clone() };
+    view.adopt_saltings(catalog);
+    Some(Definition::Create(catalog.next_id(), relation.shadowed_by(Shadow { of, cause: Cause::Outgrown }, view)))
 }
 
 /// Drops the shadows that can no longer be taken over: their view has changed or gone, or what they read has.

@@ -34,7 +34,7 @@ impl Story {
             is_filtered,
             supply: Supply::Open,
             fraction: None,
-            hot_keys: Vec::new(),
+            skew: None,
         }];
         let view = View {
             index_candidates,

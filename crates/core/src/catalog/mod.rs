@@ -563,11 +563,11 @@ impl Catalog {
     /// Removes a `shadow`, and gives `view` its plan. Where that reads stand-ins, `view` reads the `originals` again.
     fn take_over(&mut self, view: RelationId, shadow: RelationId, originals: &BTreeMap<RelationId, RelationId>) {
         let shadow = self.relations.remove(&shadow).and_then(|it| it.view().cloned()).expect("a shadow");
-        let (View { plan, index_candidates, inherited_key, truncations, .. }, view) =
+        let (View { plan, index_candidates, inherited_key, truncations, skews, .. }, view) =
             (shadow.reading(originals), self.view_mut(view));
         view.drop_physical_plan();
         (view.plan, view.index_candidates, view.inherited_key) = (plan, index_candidates, inherited_key);
-        view.truncations = truncations;
+        (view.truncations, view.skews) = (truncations, skews);
         view.seeds.clear();
         view.rebuild_count += 1;
     }

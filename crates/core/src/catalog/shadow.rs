@@ -14,6 +14,7 @@ use super::relation::{Kind, Relation};
 use super::view::{Shadow, View, ViewState};
 use crate::RelationId;
 use crate::index::Supply;
+use crate::skew::{Reader, Site};
 
 impl Relation {
     /// The shadow that it is, if it is one.
@@ -39,6 +40,10 @@ impl View {
     pub fn reading(mut self, stand_ins: &BTreeMap<RelationId, RelationId>) -> Self {
         self.drop_physical_plan();
         Arc::make_mut(&mut self.plan).redirect(stand_ins);
+        for Site { on, reader, .. } in self.skews.iter_mut().map(|skew| &mut skew.site) {
+            let partner = if let Reader::Join(Some((partner, _))) = reader { Some(partner) } else { None };
+            partner.into_iter().chain([on]).for_each(|id| *id = *stand_ins.get(id).unwrap_or(id));
+        }
         for index_candidate in &mut self.index_candidates {
             let Some(&stand_in) = stand_ins.get(&index_candidate.index.on) else { continue };
             index_candidate.index.on = stand_in;

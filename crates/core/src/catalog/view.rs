@@ -11,6 +11,7 @@ use super::physical::{PhysicalPlan, Replanned};
 use crate::index::{Index, IndexCandidate, Supply, Truncation};
 use crate::plan::Plan;
 use crate::seed::Seed;
+use crate::skew::Skew;
 use crate::source::EnumLabel;
 use crate::{Error, RelationId};
 
@@ -123,6 +124,9 @@ pub struct View {
     /// Where it keeps only the best rows of each group. That worker chooses these too.
     #[serde(default)]
     pub truncations: Vec<Truncation>,
+    /// The inputs of its operators whose hot keys are spread. That worker chooses these too.
+    #[serde(default)]
+    pub skews: Vec<Skew>,
     /// The plan that made its state, if that has been stored since it last changed.
     pub physical: Option<Arc<PhysicalPlan>>,
     /// If it is [pinned](Self::is_pinned), the index candidates that it has when it is next built.
@@ -162,6 +166,7 @@ impl View {
             small_inputs: BTreeSet::new(),
             seeds: Vec::new(),
             truncations: Vec::new(),
+            skews: Vec::new(),
             physical: None,
             next_index_candidates: None,
             pinned_key: None,
@@ -198,6 +203,7 @@ impl View {
         (self.plan, self.may_be_misplanned) = (plan, false);
         self.index_candidates.clear();
         self.truncations.clear();
+        self.skews.clear();
     }
 
     pub(super) fn replan(&mut self, Replanned { index_candidates, key }: Replanned) {
@@ -261,7 +267,7 @@ pub enum Cause {
     /// It trails by this many changes for each million rows of its inputs, and catching up would cost more or has failed. It takes no
     /// steps meanwhile.
     Backlog(u64),
-    /// Its broadcast joins have become too large.
+    /// Its broadcast joins have become too large, or it has hot keys that it doesn't spread.
     Outgrown,
     /// It reads, however indirectly, the view that this one is to replace.
     Replacement(RelationId),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{BooleanArray, new_null_array};
+use arrow::array::{BooleanArray, Int32Array, new_null_array};
 use seamline_core::plan::JoinKind;
 use seamline_core::statistics::UNKNOWN_ROWS_PER_VALUE;
 use seamline_store::{ArrangementId, Block, Layout, Sorted, Truncator};
@@ -160,6 +160,11 @@ impl DryRun<'_> {
                 let known = Vec::from_iter((0..rows.width()).filter(|&column| rows.is_known(column)));
                 let shards = spread::one_key(rows.sample.project(&known)).columns.pop();
                 rows.sample.columns.extend(shards);
+                rows
+            }
+            Transform::Salt(..) => {
+                // With one salt, keys match and count as they do without any.
+                rows.sample.columns.push(Arc::new(Int32Array::from_value(0, rows.sample.len())));
                 rows
             }
             Transform::Broadcast | Transform::Level(_) | Transform::Truncate(_) => rows.with_unknown(1),

@@ -18,12 +18,14 @@ mod rows;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use arrow::array::Int32Array;
 use futures::future::try_join_all;
 use seamline_core::catalog::{Relation, View};
 use seamline_core::cluster::{Figures, Read, Sample};
 use seamline_core::expr::Expr;
 use seamline_core::index::Supply;
 use seamline_core::plan::JoinKind;
+use seamline_core::skew::Deal;
 use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::{Catalog, Changes, Commit, RelationId, Result, SqlState};
 use seamline_store::ArrangementId;
@@ -123,7 +125,10 @@ async fn samples(
         let columns = Vec::from_iter(0..layout.types().len());
         let Sample { rows, relation_rows, .. } =
             sample(host, caller, (commit, catalog), id.relation, columns, SAMPLE_ROWS).await?;
-        let sample = if rows.is_empty() { layout.nothing() } else { Changes::of(&rows.to_batch(), 1) };
+        let mut sample = if rows.is_empty() { layout.nothing() } else { Changes::of(&rows.to_batch(), 1) };
+        if catalog.get(id.relation).and_then(|it| it.index()).is_some_and(|index| index.salting.is_some()) {
+            *sample.columns.last_mut().expect("a salt") = Arc::new(Int32Array::from_value(0, sample.len()));
+        }
         Ok((id, Arranged { rows: Rows { count: relation_rows as f64, sample }, key: layout.key_columns() }))
     });
     try_join_all(Vec::from_iter(samples)).await.map(BTreeMap::from_iter)
@@ -249,6 +254,11 @@ impl Teller<'_> {
                 }
                 Transform::Level(_) => names.push("level".into()),
                 Transform::Spread | Transform::SpreadHot { .. } | Transform::Broadcast => names.push("shard".into()),
+                Transform::Salt(_, salting) => {
+                    let (count, verb) = (salting.hot.len(), if salting.deal == Deal::Copies { "copy" } else { "spread" });
+                    line += &format!("{verb} {count} hot key{} -> ", if count == 1 { "" } else { "s" });
+                    names.push("shard".into());
+                }
                 Transform::Probe(probe) => {
                     let ((title, right), kind) = (self.input(probe.right), format!("{:?}", probe.kind).to_lowercase());
                     line +=
@@ -301,13 +311,16 @@ fn title(catalog: &Catalog, relation: &Relation) -> String {
     let prefix = match relation.index() {
         None => "",
         Some(_) if relation.is_named() => "index ",
+        Some(index) if index.has_copies() => "the shared index, with copies of hot keys, of ",
+        Some(index) if index.salting.is_some() => "the shared index, with hot keys spread, of ",
         Some(_) => "the shared index of ",
     };
     format!("{prefix}{}", catalog.describe(relation))
 }
 
 fn names_of(relation: &Relation) -> Names {
-    relation.columns.iter().map(|column| column.name.clone()).collect()
+    let salt = relation.index().and_then(|index| index.salting.as_ref()).map(|_| "shard".into());
+    relation.columns.iter().map(|column| column.name.clone()).chain(salt).collect()
 }
 
 /// The engine adds some columns of its own.

@@ -193,7 +193,7 @@ impl Lowering<'_> {
                     self.shortlists.push(self.next_arrangement());
                 } else if keys.is_empty() && self.may_be_large(&values) {
                     values = self.shortlist(values, Transform::Spread, top);
-                } else if let Some(best) = self.shortlist_hot_keys(&values, top) {
+                } else if let Some(best) = self.shortlist_hot_keys((plan, &[keys, &[column]].concat()), &values, top, false) {
                     values = best;
                     self.shortlists.push(self.next_arrangement());
                 }
@@ -296,6 +296,10 @@ impl Lowering<'_> {
         // The summed side keeps its join key, the group's keys that it can compute, and the columns that others need.
         let on = on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
         let other = self.lower(other);
+        // Sums leave a hot key few rows, but only on their own side.
+        if self.saltings_of(join, [side == 1, side == 0]).is_some() {
+            return None;
+        }
         let on = self.in_stored_order(on, &other, |pair| pair.1);
         let mut early: Vec<_> = on.iter().map(|(column, _)| Expr::Column(column + summed_columns.start)).collect();
         let (key_exprs, join_key) = (Vec::from_iter(keys.iter().map(|&key| &exprs[key])), Vec::from_iter(0..on.len()));

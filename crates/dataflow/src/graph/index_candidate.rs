@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use seamline_core::index::{Index, IndexCandidate, Supply};
 use seamline_core::plan::SortKey;
+use seamline_core::skew::{Deal, Salting};
 use seamline_store::{ArrangementId, Layout};
 
 use super::lower::{Lowering, Stream};
@@ -27,12 +28,12 @@ impl Lowering<'_> {
         } else if !may_filter && !filter_project.filters.is_empty() {
             return None;
         }
-        self.index_candidate(Index::new(relation, key, &[], filter_project.reads()), &filter_project)
+        self.index_candidate(Index::new(relation, key, &[], filter_project.reads()), &filter_project, None)
     }
 
     /// Some `rows` in the order of `layout`, for an operator that reads the head of each key.
     pub(super) fn ordered(&mut self, rows: &Stream, layout: Layout) -> Input {
-        let shared = self.index_for(rows, &layout).and_then(|(index, seen)| self.index_candidate(index, &seen));
+        let shared = self.index_for(rows, &layout).and_then(|(index, seen)| self.index_candidate(index, &seen, None));
         shared.unwrap_or_else(|| (self.arrange(rows, layout), FilterProject::clear(rows.types.len())))
     }
 
@@ -44,8 +45,24 @@ impl Lowering<'_> {
         Some((Index::new(relation, key, &Vec::from_iter(order), filter_project.reads()), filter_project))
     }
 
-    /// None if the caller is to arrange the rows itself, and that next.
-    fn index_candidate(&mut self, index: Index, filter_project: &FilterProject) -> Option<Input> {
+    /// The rows that an index has.
+    pub(super) fn rows_for(&mut self, index: &Index) -> Stream {
+        let rows = self.scan(index.on, &index.columns());
+        let Some(salting) = index.salting.clone() else { return rows };
+        let deal = match salting.deal {
+            Deal::By(columns) => Deal::By(columns.iter().map(|&it| index.place(it).expect("its column")).collect()),
+            Deal::Copies => Deal::Copies,
+        };
+        rows.salted(&Vec::from_iter(0..index.key.len()), Salting { deal, ..salting })
+    }
+
+    /// None if the caller is to arrange the rows itself, and that next. A salted `index` comes with the number of its `skew`.
+    pub(super) fn index_candidate(
+        &mut self,
+        index: Index,
+        filter_project: &FilterProject,
+        skew: Option<usize>,
+    ) -> Option<Input> {
         if index.key.is_empty() {
             return None;
         }
@@ -58,13 +75,13 @@ impl Lowering<'_> {
             is_filtered: !filter_project.filters.is_empty(),
             supply: supply.clone(),
             fraction: None,
-            hot_keys: Vec::new(),
+            skew,
         };
         self.index_candidates.push((index_candidate, self.next_arrangement()));
         let (input, index) = match supply {
             Supply::Open | Supply::Private => return None,
             Supply::Own(index) => {
-                let rows = self.scan(index.on, &index.columns());
+                let rows = self.rows_for(&index);
                 (self.arrange(&rows, rows.layout_for(&index)), index)
             }
             Supply::Shared(id) => {

@@ -26,29 +26,37 @@ pub(super) enum Part {
 }
 
 impl Lowering<'_> {
-    pub(super) fn join(
-        &mut self,
-        left: &Plan,
-        right_plan: &Plan,
-        kind: JoinKind,
-        on: &[(usize, usize)],
-        condition: Option<Expr>,
-    ) -> Stream {
-        let (left, right) = (self.lower(left), self.lower(right_plan));
-        let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
-        let (left_key, right_key): (Vec<_>, Vec<_>) =
-            self.in_stored_order(on, &right, |pair| pair.1).into_iter().unzip();
-        let left_part = if kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
-        let right_part = match kind {
+    /// A partitioned `join`.
+    pub(super) fn join(&mut self, join: &Plan) -> Stream {
+        let Plan::Join { left, right, kind, on, condition, .. } = join else { unreachable!("a join") };
+        let rows = [self.lower(left), self.lower(right)];
+        let (keys, saltings) = (self.join_keys(&rows, on), self.saltings_of(join, [true, true]));
+        let left_part = if *kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
+        let parts = [left_part, self.right_part(join, &rows[1])];
+        let sides = [0, 1].map(|side| match &saltings {
+            Some(saltings) => self.salted_side(&rows[side], &keys[side], parts[side], saltings[side].clone()),
+            None => self.side(&rows[side], &keys[side], parts[side]),
+        });
+        let [left, _] = rows;
+        Stream { key: left.key, ..self.probe(sides, *kind, condition.clone()) }
+    }
+
+    /// The key of each side of a join.
+    pub(super) fn join_keys(&mut self, [left, right]: &[Stream; 2], on: &[(usize, usize)]) -> [Vec<usize>; 2] {
+        let on = self.in_stored_order(on.to_vec(), left, |pair| pair.0);
+        let (left_key, right_key) = self.in_stored_order(on, right, |pair| pair.1).into_iter().unzip();
+        [left_key, right_key]
+    }
+
+    /// What a `join` does with its right `rows`.
+    pub(super) fn right_part(&mut self, join: &Plan, rows: &Stream) -> Part {
+        let Plan::Join { right, kind, condition, .. } = join else { unreachable!("a join") };
+        match kind {
             // The two halves of a full join share their inputs.
-            _ if self.filter_project(&right).is_none() && is_preserved(self.plan, right_plan) => Part::Kept,
+            _ if self.filter_project(rows).is_none() && is_preserved(self.plan, right) => Part::Kept,
             JoinKind::Mark if condition.is_none() => Part::Counted,
             _ => Part::Matched,
-        };
-        let sides = [self.side(&left, &left_key, left_part), self.side(&right, &right_key, right_part)];
-        let mut pairs = self.probe(sides, kind, condition);
-        pairs.key = left.key;
-        pairs
+        }
     }
 
     /// Puts a join's equalities in the order of the key by which one `side` is stored, if they are on that key.

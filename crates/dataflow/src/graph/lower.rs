@@ -9,16 +9,17 @@ use seamline_core::expr::Expr;
 use seamline_core::index::{Index, IndexCandidate, Truncation};
 use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
 use seamline_core::seed::Seed;
+use seamline_core::skew::Skew;
 use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
-use super::{Contents, Fingerprint, Flow, Graph, Truncatable, errors_of, rows_of};
+use super::{Contents, Fingerprint, Flow, Graph, Saltable, Truncatable, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
 
-/// Each epoch reads this many rows of every share that it changes.
+/// The greatest limit of a top-N that is ranked in two phases. Each epoch reads this many rows of every share that it changes.
 const MOST_SHORTLISTED: u64 = 100;
 
 pub(super) fn lower(
@@ -44,13 +45,18 @@ pub(super) fn lower(
         truncations: &view.truncations,
         truncatable: Vec::new(),
         exhausted: Vec::new(),
+        skews: &view.skews,
+        saltable: Vec::new(),
         seeds,
         contents: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,
     };
 
-    let rows = lowering.lower(&view.plan);
+    let rows = match &view.index {
+        Some(index) => lowering.rows_for(index),
+        None => lowering.lower(&view.plan),
+    };
     let unique_key = view.unique_keys.iter().find(|key| !key.is_empty());
     let mut key = rows.key.as_ref().or(unique_key).cloned().unwrap_or_else(|| (0..rows.types.len()).collect());
     if pretended % 2 == 1 {
@@ -63,7 +69,9 @@ pub(super) fn lower(
     });
     lowering.feed(&rows, rows_of(id));
     lowering.find_winners();
-    lowering.describe(rows_of(id), &view.plan, &Vec::from_iter(0..rows.types.len()), &[]);
+    if !view.index.as_ref().is_some_and(Index::has_copies) {
+        lowering.describe(rows_of(id), &view.plan, &Vec::from_iter(0..view.plan.width()), &[]);
+    }
     lowering.finish(view)
 }
 
@@ -84,10 +92,16 @@ pub(super) fn round_after(
     rounds.max().unwrap_or(0)
 }
 
-/// How an index keeps rows of these `types`, which are its columns.
-pub(super) fn index_layout(types: Vec<DataType>, index: &Index) -> Layout {
+/// How an index keeps rows that begin with these `types`, which are its columns.
+pub(super) fn index_layout(mut types: Vec<DataType>, index: &Index) -> Layout {
     let order = index.order().zip(index.key.len()..).map(|(by, column)| SortKey { column, ..by });
-    Layout::new(types, &Vec::from_iter(0..index.key.len()), &Vec::from_iter(order))
+    let (order, mut key) = (Vec::from_iter(order), Vec::from_iter(0..index.key.len()));
+    if index.salting.is_some() {
+        types.truncate(key.len() + order.len());
+        key.push(types.len());
+        types.push(DataType::Int32);
+    }
+    Layout::new(types, &key, &order)
 }
 
 /// Rows on their way to an arrangement.
@@ -178,6 +192,9 @@ pub(super) struct Lowering<'a> {
     pub truncations: &'a [Truncation],
     pub truncatable: Vec<Truncatable>,
     pub exhausted: Vec<ArrangementId>,
+    /// The view's skews, and all inputs that could have had one so far.
+    pub skews: &'a [Skew],
+    pub saltable: Vec<Saltable>,
     seeds: &'a [Seed],
     contents: Vec<Contents>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
@@ -201,7 +218,7 @@ impl Lowering<'_> {
         }
         let wirings = Vec::from_iter(flows.iter().map(|flow| self.wiring(flow)));
         let fingerprint = Fingerprint::of(self.view, &self.layouts, &wirings);
-        let Self { layouts, index_candidates, contents, truncatable, .. } = self;
+        let Self { layouts, index_candidates, contents, truncatable, saltable, .. } = self;
         Graph {
             layouts,
             flows,
@@ -209,6 +226,7 @@ impl Lowering<'_> {
             index_candidates,
             contents,
             truncatable,
+            saltable,
             fingerprint,
             finalizer: None,
             dependencies: BTreeSet::new(),
@@ -259,14 +277,15 @@ impl Lowering<'_> {
                 self.broadcast_join([left, right], *kind, on, None, condition.as_ref())
             }
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ToOne }
-                if let Some(rows) = self.group_join([left, right], *kind, on, condition.as_ref()) =>
+                if self.saltings_of(plan, [true, false]).is_none()
+                    && let Some(rows) = self.group_join([left, right], *kind, on, condition.as_ref()) =>
             {
                 rows
             }
-            Plan::Join { left, right, kind, on, condition, .. } => self.join(left, right, *kind, on, condition.clone()),
+            Plan::Join { .. } => self.join(plan),
             Plan::RangeJoin(join) => self.range_join(plan, join),
-            Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
-                let (mut input, top) = (self.lower(input), Top { keys, order, ranking: *ranking, limit: *limit });
+            Plan::TopN { input: below, keys, order, ranking, limit, has_many_rows } => {
+                let (mut input, top) = (self.lower(below), Top { keys, order, ranking: *ranking, limit: *limit });
                 if let Some(best) = self.truncate(&input, top) {
                     match best {
                         Best::Winners(winners) => return winners,
@@ -276,7 +295,8 @@ impl Lowering<'_> {
                 {
                     input = self.shortlist(input, Transform::Spread, top);
                 } else if *limit <= MOST_SHORTLISTED {
-                    input = self.shortlist_hot_keys(&input, top).unwrap_or(input);
+                    let columns = Vec::from_iter(0..input.types.len());
+                    input = self.shortlist_hot_keys((below, &columns), &input, top, true).unwrap_or(input);
                 }
                 self.top_n(&input, top)
             }
@@ -328,8 +348,14 @@ impl Lowering<'_> {
         }
     }
 
-    pub fn top_n(&mut self, input: &Stream, Top { keys, order, ranking, limit }: Top) -> Stream {
-        let (rows, filter_project) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
+    pub fn top_n(&mut self, input: &Stream, top: Top) -> Stream {
+        let input = self.ordered(input, Layout::new(input.types.clone(), top.keys, top.order));
+        self.top_n_of(input, top)
+    }
+
+    /// The same for rows that are arranged already. They are ranked within the key of that arrangement.
+    pub fn top_n_of(&mut self, (rows, filter_project): (ArrangementId, FilterProject), top: Top) -> Stream {
+        let Top { keys, order, ranking, limit } = top;
         let columns = filter_project.columns.clone();
         let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
         let operator = Operator::TopN(TopN { filter_project, order, ranking, limit, winners: None });

@@ -21,6 +21,7 @@ mod broadcast;
 mod finalizer;
 mod fingerprint;
 mod group_join;
+mod hot_keys;
 mod index_candidate;
 mod join;
 mod lower;
@@ -41,6 +42,7 @@ use seamline_core::catalog::{Kind, Relation, View};
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, IndexCandidate};
 use seamline_core::plan::Plan;
+use seamline_core::skew::Site;
 use seamline_core::write::HIDDEN_KEY;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
@@ -49,8 +51,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::finalizer::Failure;
 pub use self::finalizer::{Finalizer, pending_of};
 pub(crate) use self::fingerprint::Fingerprint;
+pub use self::hot_keys::{find_hot_keys, find_later_hot_keys};
 pub use self::seed::list_seeds;
-pub use self::skew::find_hot_keys;
 pub use self::truncation::choose_truncations;
 pub use self::upgrade::{Bind, PhysicalPlanner, replan};
 use crate::host::spending::FlowNumber;
@@ -85,6 +87,8 @@ pub(crate) struct Graph {
     contents: Vec<Contents>,
     /// By their numbers, if it has just been lowered.
     truncatable: Vec<Truncatable>,
+    /// Likewise, the inputs that it could salt.
+    saltable: Vec<Saltable>,
     pub fingerprint: Fingerprint,
     pub finalizer: Option<Arc<Finalizer>>,
     /// The relations whose graphs it was lowered from.
@@ -110,6 +114,19 @@ struct Truncatable {
     wants_oldest: bool,
     /// See [`seamline_core::index::Truncation::index`].
     index: Option<Index>,
+}
+
+/// An input that could be [salted](seamline_core::skew), with what decides whether that pays.
+struct Saltable {
+    site: Site,
+    /// The least index that has its rows unsalted. For a derived input, one with the columns in which its rows can differ.
+    index: Index,
+    /// The tests that its rows pass, over the relation's columns.
+    filters: Vec<Scalar>,
+    /// The rows of each key that a ranking wants.
+    limit: u64,
+    /// The least index for a join's other side, if it could have one, and whether that side is read in place instead.
+    partner: Option<(Index, bool)>,
 }
 
 /// Reads arrangements through an operator, and feeds others.
@@ -152,6 +169,7 @@ impl Graph {
             index_candidates: Vec::new(),
             contents: Vec::new(),
             truncatable: Vec::new(),
+            saltable: Vec::new(),
             fingerprint: Fingerprint::default(),
             finalizer: None,
             dependencies: BTreeSet::new(),
@@ -175,7 +193,10 @@ impl Flow {
         let is_column = |value: &Scalar| matches!(value.expr(), Expr::Column(_));
         let mut transforms = self.sinks.iter().flat_map(|sink| &sink.transforms);
         matches!(self.operator, Operator::Pass(_))
-            && transforms.all(|it| matches!(it, Transform::Project(values) if values.iter().all(is_column)))
+            && transforms.all(|it| match it {
+                Transform::Project(values) => values.iter().all(is_column),
+                other => matches!(other, Transform::Salt(..)),
+            })
     }
 
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.

@@ -120,6 +120,7 @@ pub(super) fn link(
         index_candidates: stored.index_candidates.into_iter().map(placed).collect(),
         contents: Vec::new(),
         truncatable: Vec::new(),
+        saltable: Vec::new(),
         fingerprint: stored.fingerprint,
         finalizer: finalizer(plan),
         dependencies: BTreeSet::new(),

@@ -1,102 +1,180 @@
-//! Finding the hot keys of a new view's minimums, maximums and top-Ns, whose rows would otherwise all go to one worker.
+//! Lowering the top-Ns, minimums, maximums and joins whose inputs are [salted](seamline_core::skew).
 //!
-//! The rows of a hot key are salted, and ranked in two phases: see [`Lowering::shortlist_hot_keys`]. Such an arrangement can't be
-//! shared as an index, so only the first view that wants it is spread. Which keys are hot decides only how fast a view is.
+//! ```text
+//!   [bids by (carrier, salt)] --TopN--> [each salt's best, by carrier] --TopN--> the winners
+//!
+//!   [bids by (shipment, salt)] ------------------------------------+--Join--> the pairs
+//!   [shipments by (shipment, salt), hot ones with every salt] -----+
+//! ```
+//!
+//! The operators know nothing of salts, which are just a column of the key. A ranking is exact because a row that wins its key also
+//! wins its salt. A join is exact because each row of the salted side meets all of the other side's rows of its key, once. That other
+//! side must be one that only adds to the first's rows: either side of an inner join, and else the right one.
 
-use std::collections::BTreeMap;
+use arrow::datatypes::DataType;
+use seamline_core::RelationId;
+use seamline_core::expr::Expr;
+use seamline_core::index::Index;
+use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking, SortKey};
+use seamline_core::skew::{Deal, Reader, Salting, Site};
+use seamline_store::Layout;
 
-use seamline_core::catalog::View;
-use seamline_core::cluster::Sample;
-use seamline_core::index::IndexCandidate;
-use seamline_core::statistics::SampledKeys;
-use seamline_core::{Catalog, Partition, RelationId};
-
+use super::index_candidate::Input;
+use super::join::Part;
 use super::lower::{Lowering, Stream, Top};
-use crate::Tuning;
-use crate::output::{Transform, spread};
+use super::{Saltable, rows_of};
+use crate::operator::FilterProject;
+use crate::output::Transform;
 
-/// A relation is skewed if one key has more than one row in this many.
-const ROWS_PER_HOTTEST_ROW: usize = 5;
-/// Each key that has more than one row in this many is then spread.
-const ROWS_PER_HOT_ROW: usize = 32;
-/// The second phase stores the best rows of every key again, which is cheap only if a key has this many rows on average.
-const MIN_ROWS_PER_KEY: f64 = 4.0;
-
-/// Notes the hot keys of each of a new view's index candidates, from a `sample` of some columns of a relation.
-pub async fn find_hot_keys<F>(
-    catalog: &Catalog,
-    view: &mut View,
-    tuning: &Tuning,
-    sample: impl Fn(RelationId, Vec<usize>) -> F,
-) where
-    F: Future<Output = Option<Sample>>,
-{
-    for index_candidate in view.index_candidates.iter_mut().filter(|index_candidate| index_candidate.index.is_ordered())
-    {
-        let is_wanted = catalog.views().any(|(_, other)| {
-            other
-                .index
-                .iter()
-                .chain(other.index_candidates.iter().map(|it| &it.index))
-                .any(|it| it.merged(&index_candidate.index).is_some())
-        });
-        // A sample may add up the rows that agree in its columns, so the key's columns alone would hide how often each occurs.
-        if !is_wanted && let Some(mut sample) = sample(index_candidate.index.on, index_candidate.index.columns()).await
-        {
-            sample.rows.columns.truncate(index_candidate.index.key.len());
-            // Fewer rows are stored by one worker in a moment.
-            index_candidate.hot_keys =
-                if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample, 1) } else { Vec::new() };
-        }
-    }
-}
-
-/// The hashes of the hot keys, by a sample of the keys. Among many `workers`, two workers' shares of the rows are skew too, and each
-/// key with more than one share is spread. An index candidate counts one worker, as it would lose more by not being shared.
-pub(super) fn hot_keys(Sample { rows, relation_rows, .. }: &Sample, workers: usize) -> Vec<Partition> {
-    let (rows_per_hottest_row, rows_per_hot_row) =
-        (ROWS_PER_HOTTEST_ROW.max(workers / 2), ROWS_PER_HOT_ROW.max(workers));
-    let mut counts = BTreeMap::<_, usize>::new();
-    spread::key_hashes(rows).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
-    let is_skewed = counts.values().any(|count| count * rows_per_hottest_row > rows.len());
-    let has_few_keys =
-        |keys: SampledKeys| keys.distinct_in(*relation_rows as f64) * MIN_ROWS_PER_KEY <= *relation_rows as f64;
-    if !is_skewed || !SampledKeys::of(&rows.columns).is_some_and(has_few_keys) {
-        return Vec::new();
-    }
-    counts.into_iter().filter(|(_, count)| count * rows_per_hot_row > rows.len()).map(|(hash, _)| hash).collect()
-}
+/// The number of one of the view's skews, with the salting that it gives an input.
+pub(super) type Salted = (usize, Salting);
 
 impl Lowering<'_> {
-    /// If the `rows` would make an index candidate that has hot keys: a few of them, with all that `top` wants.
-    /// Each hot key is spread over many, and each of those gives its best.
-    pub(super) fn shortlist_hot_keys(&mut self, rows: &Stream, top: Top) -> Option<Stream> {
-        let index_candidate: &IndexCandidate = self
-            .supplies
-            .get(self.index_candidates.len())
-            .filter(|index_candidate| !index_candidate.hot_keys.is_empty() && !top.keys.is_empty())?;
-        self.filter_project(rows)?;
-        self.index_candidates.push((index_candidate.clone(), self.next_arrangement()));
-        let salt = Transform::SpreadHot { key: top.keys.to_vec(), hot: index_candidate.hot_keys.clone() };
-        Some(self.shortlist(rows.clone(), salt, top))
+    /// If the view has a skew for the `rows`, which are these `columns` of `plan`: a few of them, with all that `top` wants. With
+    /// `keeps_winners`, the first phase has the [`Winners`](crate::operator::Winners) by which it skips most changes.
+    pub(super) fn shortlist_hot_keys(
+        &mut self,
+        (plan, columns): (&Plan, &[usize]),
+        rows: &Stream,
+        top: Top,
+        keeps_winners: bool,
+    ) -> Option<Stream> {
+        let layout = Layout::new(rows.types.clone(), top.keys, top.order);
+        let (index, first) = (self.index_for(rows, &layout), layout.rest().first()?.column);
+        let reader = Reader::Ranking(origin(plan, columns[first]).map(|(_, column)| column));
+        let site = self.saltable((plan, columns), top.keys, index.clone(), reader)?;
+        let salted = self.skew_at(Saltable { limit: top.limit, ..site })?;
+
+        let shared = index.and_then(|(index, seen)| self.salted_candidate(index, &seen, salted.clone()));
+        let (input, seen) = shared.unwrap_or_else(|| self.arrange_salted(rows, top.keys, top.order, salted.1));
+        let (width, salt) = (rows.types.len(), self.layout(input).types().len() - 1);
+        let with_salt = FilterProject { columns: [&seen.columns[..], &[salt]].concat(), ..seen };
+        let best = self.top_n_of((input, with_salt), top);
+        if keeps_winners && top.ranking != Ranking::DenseRank {
+            let kept = top.keys.iter().copied().chain([width]).chain(top.order.iter().map(|by| by.column));
+            let winners = best.clone().select(&Vec::from_iter(kept));
+            self.arrange(&winners, Layout::new(winners.types.clone(), &Vec::from_iter(0..=top.keys.len()), &[]));
+        }
+        Some(best.select(&Vec::from_iter(0..width)))
+    }
+
+    /// How each side of a partitioned `join` is salted, if the view has a skew for one of those that `may_be_hot`.
+    pub(super) fn saltings_of(&mut self, join: &Plan, may_be_hot: [bool; 2]) -> Option<[Salted; 2]> {
+        let Plan::Join { left, right, kind, on, strategy, .. } = join else { unreachable!("a join") };
+        let (plans, rows) = ([&**left, &**right], [self.lower(left), self.lower(right)]);
+        let keys = self.join_keys(&rows, on);
+        // The two halves of a full join share their inputs.
+        if self.right_part(join, &rows[1]) == Part::Kept {
+            return None;
+        }
+        let stored = [0, 1].map(|side| {
+            let (relation, seen) = self.filter_project(&rows[side])?;
+            let key = Vec::from_iter(keys[side].iter().map(|&column| seen.columns[column]));
+            let is_in_place = self.layout(rows_of(relation)).key_columns() == key;
+            Some((Index::new(relation, key, &[], seen.reads()), seen, is_in_place))
+        });
+        (0..if *kind == JoinKind::Inner { 2 } else { 1 }).filter(|&side| may_be_hot[side]).find_map(|side| {
+            let (own, other) = (stored[side].clone(), stored[1 - side].as_ref());
+            let is_to_one = *strategy == JoinStrategy::ToOne;
+            // Rows that are read in place go to nobody. Copies of rows that no sample shows might be any number.
+            if own.as_ref().is_some_and(|(.., is_in_place)| *is_in_place) || other.is_none() && !is_to_one {
+                return None;
+            }
+            let reader = Reader::Join(other.map(|(index, ..)| (index.on, index.key.clone())));
+            let columns = Vec::from_iter(0..rows[side].types.len());
+            let own = own.map(|(index, seen, _)| (index, seen));
+            let site = self.saltable((plans[side], &columns), &keys[side], own, reader)?;
+            let partner = other.map(|(index, _, is_in_place)| (index.clone(), *is_in_place));
+            let (number, salting) = self.skew_at(Saltable { partner, ..site })?;
+            Some([0, 1].map(|it| (number, if it == side { salting.clone() } else { salting.copying() })))
+        })
+    }
+
+    /// Like [`Self::side`], by `key` and salt.
+    pub(super) fn salted_side(&mut self, rows: &Stream, key: &[usize], part: Part, salted: Salted) -> Input {
+        let stored = self.filter_project(rows).filter(|(_, seen)| part != Part::Counted || seen.filters.is_empty());
+        let shared = stored.and_then(|(relation, seen)| {
+            let key = key.iter().map(|&column| seen.columns[column]).collect();
+            self.salted_candidate(Index::new(relation, key, &[], seen.reads()), &seen, salted.clone())
+        });
+        let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Transform::NotNull(key.to_vec())) };
+        shared.unwrap_or_else(|| self.arrange_salted(&rows, key, &[], salted.1))
+    }
+
+    fn salted_candidate(&mut self, index: Index, seen: &FilterProject, (skew, salting): Salted) -> Option<Input> {
+        self.index_candidate(index.salted(salting), seen, Some(skew))
+    }
+
+    /// A private copy of `rows`, which is the next arrangement. Nobody else has to agree with it, so it deals by all that it has.
+    fn arrange_salted(&mut self, rows: &Stream, key: &[usize], order: &[SortKey], salting: Salting) -> Input {
+        let width = rows.types.len();
+        let deal = if salting.deal == Deal::Copies { Deal::Copies } else { Deal::By((0..width).collect()) };
+        let salted = rows.clone().salted(key, Salting { deal, ..salting });
+        let layout = Layout::new(salted.types.clone(), &[key, &[width]].concat(), order);
+        (self.arrange(&salted, layout), FilterProject::clear(width))
+    }
+
+    /// The site of rows that are these `columns` of `plan`, if their `key` comes from one relation. If they are just some of its
+    /// rows and columns, they are `stored` in that index.
+    fn saltable(
+        &mut self,
+        (plan, columns): (&Plan, &[usize]),
+        key: &[usize],
+        stored: Option<(Index, FilterProject)>,
+        reader: Reader,
+    ) -> Option<Saltable> {
+        let origins = Vec::from_iter(columns.iter().map(|&column| origin(plan, column)));
+        let on = origins[*key.first()?]?.0;
+        let of_relation = |origin: &Option<(RelationId, usize)>| origin.filter(|it| it.0 == on).map(|it| it.1);
+        let key: Vec<_> = key.iter().map(|&column| of_relation(&origins[column])).collect::<Option<_>>()?;
+        if [RelationId::UNIT, RelationId::CLOCK].contains(&on) {
+            return None;
+        }
+        let site = Site { on, key: key.clone(), is_derived: stored.is_none(), reader };
+        let (index, filters) = stored.map(|(index, seen)| (index, seen.filters)).unwrap_or_else(|| {
+            // With a column from elsewhere, any two of the relation's rows may differ.
+            let own: Option<Vec<_>> = origins.iter().map(of_relation).collect();
+            (Index::new(on, key, &[], own.unwrap_or_else(|| self.layout(rows_of(on)).key_columns())), Vec::new())
+        });
+        Some(Saltable { site, index, filters, limit: 0, partner: None })
+    }
+
+    /// Notes a site, and gives the view's skew for it.
+    fn skew_at(&mut self, saltable: Saltable) -> Option<Salted> {
+        let number = self.skews.iter().position(|skew| skew.site == saltable.site);
+        if self.saltable.iter().all(|known| (&known.site, &known.index) != (&saltable.site, &saltable.index)) {
+            self.saltable.push(saltable);
+        }
+        number.map(|number| (number, self.skews[number].salting.clone()))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
+impl Stream {
+    /// The rows with a last column for their salts.
+    pub(super) fn salted(mut self, key: &[usize], salting: Salting) -> Self {
+        self.types.push(DataType::Int32);
+        self.then(Transform::Salt(key.to_vec(), salting))
+    }
+}
 
-    use arrow::array::Int32Array;
-    use seamline_core::Changes;
-
-    use super::*;
-
-    #[test]
-    fn the_more_workers_there_are_the_more_keys_are_hot() {
-        let keys = [(0, 140), (1, 60), (2, 20)].into_iter().chain((3..198).map(|key| (key, 4)));
-        let keys = Int32Array::from_iter_values(keys.flat_map(|(key, rows)| vec![key; rows]));
-        let rows = Changes { weights: vec![1; keys.len()].into(), columns: vec![Arc::new(keys)] };
-        let sample = Sample { rows, relation_rows: 1_000_000, is_beyond_memory: false };
-        assert_eq!([1, 8, 24, 120].map(|workers| hot_keys(&sample, workers).len()), [0, 0, 2, 3]);
+/// The column of a relation that a `column` of `plan` is a copy of, if its values are likely to be about as frequent in both.
+fn origin(plan: &Plan, column: usize) -> Option<(RelationId, usize)> {
+    let of_join = |left: &Plan, right: &Plan, kind: JoinKind| match column.checked_sub(left.width()) {
+        None => origin(left, column),
+        Some(column) => (kind != JoinKind::Mark).then(|| origin(right, column)).flatten(),
+    };
+    match plan {
+        Plan::Scan { relation, columns } => Some((*relation, columns[column])),
+        Plan::Project(input, values) => match values[column] {
+            Expr::Column(column) => origin(input, column),
+            Expr::Call { .. } => None,
+        },
+        Plan::Unnest { input, kept, .. } => origin(input, *kept.get(column)?),
+        Plan::Filter(input, _) | Plan::Window { input, .. } | Plan::Compare { input, .. } => {
+            (column < input.width()).then(|| origin(input, column)).flatten()
+        }
+        Plan::Join { left, right, kind, .. } => of_join(left, right, *kind),
+        Plan::RangeJoin(join) => of_join(&join.inputs[0], &join.inputs[1], join.kind),
+        Plan::Unit | Plan::Now | Plan::Union(_) | Plan::Aggregate { .. } | Plan::TopN { .. } => None,
     }
 }

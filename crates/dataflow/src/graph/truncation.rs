@@ -24,8 +24,7 @@ use seamline_core::{Catalog, Changes, RelationId};
 use seamline_store::Layout;
 
 use super::lower::{Best, Lowering, Stream, Top};
-use super::skew::hot_keys;
-use super::{Flow, Graphs, Truncatable, list_index_candidates, rows_of};
+use super::{Flow, Graphs, Truncatable, hot_keys, list_index_candidates, rows_of};
 use crate::Host;
 use crate::operator::{FilterProject, Operator, TopN, Truncated};
 use crate::output::{Probe, Transform, is_read, spread};
@@ -77,7 +76,7 @@ pub async fn choose_truncations<F>(
                 && Truncated::can_refill(&host.tuning, rows_per_thread, nanos)
                 && it.pays(&keys, host, threads, max_rows)
             {
-                let hot_keys = if it.keys.is_empty() { Vec::new() } else { hot_keys(&keys, workers) };
+                let hot_keys = if it.keys.is_empty() { Vec::new() } else { hot_keys::of_truncation(&keys, workers) };
                 view.truncations.push(Truncation { number, index: it.index, hot_keys });
             }
         }
@@ -91,7 +90,7 @@ fn is_worth_sharing(catalog: &Catalog, index: &Index) -> bool {
     let views = || catalog.views().map(|(_, view)| view);
     let candidates = views().flat_map(|view| &view.index_candidates).filter(|it| it.supply != Supply::Private);
     let copies = views().flat_map(|view| &view.truncations).flat_map(|it| &it.index);
-    views().flat_map(|view| &view.index).chain(candidates.map(|it| &it.index)).any(|it| it.covers(index))
+    views().flat_map(|view| &view.index).chain(candidates.map(|it| &it.index)).any(|it| it.has_rows_of(index))
         || copies.filter(|it| it.merged(index).is_some()).count() >= MAX_TRUNCATED_COPIES
 }
 

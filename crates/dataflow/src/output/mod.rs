@@ -29,6 +29,7 @@ use futures::future::BoxFuture;
 use seamline_core::dictionary::decode;
 use seamline_core::expr::Expr;
 use seamline_core::ones::are_known_ones;
+use seamline_core::skew::Salting;
 use seamline_core::{Changes, Error, Ownership, Partition, Result, SqlState, batches, memory, terms};
 use seamline_store::{ArrangementId, Layout, Sorted};
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,8 @@ pub(crate) enum Transform {
     },
     /// Gives the row once with each of those keys.
     Broadcast,
+    /// Adds the salt of a row whose key is these columns, or gives it once with each: see [`seamline_core::skew`].
+    Salt(Vec<usize>, Salting),
     /// Adds the [`level`] of the range between these two columns.
     Level([usize; 2]),
     /// Replaces the row by a short hash: see [`overflow::buckets`].
@@ -305,6 +308,10 @@ impl<'a> Output<'a> {
                     unread.for_each(|(_, values)| *values = Arc::new(NullArray::new(len)));
                     changes.filter(&truth(&passes[0]))
                 }
+                Some(Transform::Salt(key, salting)) => {
+                    let parts = spread::salted(changes.decoded(), key, salting, max_bytes);
+                    return self.run_parts(sinks, place + 1, parts, probed).await;
+                }
                 Some(transform) => apply(transform, changes),
             };
             place += 1;
@@ -502,6 +509,7 @@ fn apply(transform: &Transform, changes: Changes) -> Changes {
         | Transform::Project(_)
         | Transform::ProjectMatched(..)
         | Transform::Unnest(..)
+        | Transform::Salt(..)
         | Transform::Probe(_) => {
             unreachable!("it may give its rows in parts")
         }

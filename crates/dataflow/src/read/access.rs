@@ -4,13 +4,21 @@
 
 use std::sync::Arc;
 
+use arrow::array::Int32Array;
 use seamline_core::cluster::Read;
-use seamline_core::expr::{Expr, Selection};
+use seamline_core::expr::{Expr, Pin, Selection};
+use seamline_core::index::Index;
+use seamline_core::ipc::batch_of;
+use seamline_core::skew::Salting;
 use seamline_core::{Catalog, RelationId, Trailing};
 use seamline_store::Layout;
 
 use crate::graph::{Finalizer, Graphs};
-use crate::selection::{Selector, Span};
+use crate::output::spread;
+use crate::selection::{Selector, Span, pinned_keys};
+
+/// The most keys that are looked up in a salted index. More are scanned for.
+const MAX_COLD_KEYS: usize = 1 << 16;
 
 /// A relation, or one of its indexes.
 pub(crate) struct AccessPath {
@@ -19,20 +27,23 @@ pub(crate) struct AccessPath {
     pub finalizer: Option<Arc<Finalizer>>,
     /// For an index, the relation's columns that it stores.
     pub columns: Option<Vec<usize>>,
+    pub salting: Option<Salting>,
 }
 
 impl AccessPath {
     /// A relation's own, and then those of its ready indexes.
     pub fn all(catalog: &Catalog, id: RelationId) -> impl Iterator<Item = Self> {
         let indexes = catalog.iter().filter_map(move |(own, relation)| {
-            Some((own, Some(relation.index().filter(|index| index.on == id && relation.is_ready())?.columns())))
+            let index = relation.index().filter(|index| index.on == id && relation.is_ready() && !index.has_copies())?;
+            Some((own, Some(index)))
         });
         let mut graphs = Graphs::default();
-        [(id, None)].into_iter().chain(indexes).map(move |(relation, columns)| Self {
+        [(id, None)].into_iter().chain(indexes).map(move |(relation, index)| Self {
             relation,
             layout: graphs.layout(catalog, relation),
             finalizer: graphs.finalizer(catalog, relation),
-            columns,
+            columns: index.map(Index::columns),
+            salting: index.and_then(|index| index.salting.clone()),
         })
     }
 
@@ -43,8 +54,22 @@ impl AccessPath {
         let mut needed = tested.chain(read.selection.pins.iter().map(|pin| &pin.column)).chain(&read.columns);
         (trailing.cause(self.relation).is_none() && needed.all(|column| stored.contains(column))).then(|| {
             let columns = read.columns.iter().map(|&column| self.place(column)).collect();
-            (read.selection.moved(|column| self.place(column)), columns)
+            (self.with_salts(read.selection.moved(|column| self.place(column))), columns)
         })
+    }
+
+    /// A selection of a salted index, which also pins the salt if it pins only keys that have just one. The salts of a hot key are
+    /// left open, and so are sought in every partition.
+    fn with_salts(&self, mut selection: Selection) -> Selection {
+        let (Some(salting), mut key) = (&self.salting, self.layout.key_columns()) else { return selection };
+        let column = key.pop().expect("a salt");
+        let keys = pinned_keys(&selection, &Layout::new(self.layout.types().to_vec(), &key, &[]), MAX_COLD_KEYS);
+        if let Some(keys) = keys.filter(|keys| spread::are_hot(keys, salting).true_count() == 0) {
+            let count = if selection.pins_are_keys { keys.len() } else { 1 };
+            let values = batch_of(vec![Arc::new(Int32Array::from_value(0, count))], count);
+            selection.pins.push(Pin { column, values });
+        }
+        selection
     }
 
     /// Where it stores one of the relation's columns.

@@ -130,9 +130,12 @@ impl<'a> Route<'a> {
 
     /// Is greater for one that is likely to look at fewer rows.
     fn narrowness(&self) -> (bool, usize, bool) {
+        // A salt narrows nothing.
+        let key_len = self.path.layout.key().len();
+        let told = |columns: usize| columns - usize::from(self.path.salting.is_some() && columns >= key_len);
         match &self.target {
-            Target::Keys { .. } => (true, self.path.layout.key().len(), false),
-            Target::Range(span, limit) => (span.partitions.len() == 1, span.columns, limit.is_some()),
+            Target::Keys { .. } => (true, told(key_len), false),
+            Target::Range(span, limit) => (span.partitions.len() == 1, told(span.columns), limit.is_some()),
         }
     }
 }

@@ -184,6 +184,27 @@ impl Cluster {
         self.create(view.plan.width(), Kind::View(view))
     }
 
+    /// Creates a view with the hot keys that it would have among so many `workers`, by samples of the last commit.
+    pub async fn create_spread_view(&mut self, plan: Plan, rate_limit: Option<u64>, workers: usize) -> RelationId {
+        let mut view = View { rate_limit, ..View::new(Default::default(), plan) };
+        seamline_dataflow::list_index_candidates(&self.catalog, &mut view);
+        let sample = |relation, columns| self.sample(relation, columns);
+        seamline_dataflow::find_hot_keys(&self.catalog, &mut view, (&self.network.hosts[0], workers), sample).await;
+        self.create(view.plan.width(), Kind::View(view))
+    }
+
+    /// What a view would now be built again with, likewise.
+    pub async fn respread(&self, view: RelationId, workers: usize) -> Option<skew::Respread> {
+        let sample = |relation, columns| self.sample(relation, columns);
+        seamline_dataflow::find_later_hot_keys(&self.catalog, view, (&self.network.hosts[0], workers), sample).await
+    }
+
+    async fn sample(&self, relation: RelationId, columns: Vec<usize>) -> Option<cluster::Sample> {
+        let ((commit, catalog, _), caller) = (self.committed.as_ref()?, self.network.clone() as _);
+        catalog.get(relation)?;
+        seamline_dataflow::sample(&self.network.hosts[0], &caller, (commit, catalog), relation, columns, 1 << 14).await.ok()
+    }
+
     pub fn define(&mut self, definition: Definition) {
         self.catalog.apply(&definition);
         self.definitions.push(definition);
@@ -276,7 +297,8 @@ impl Cluster {
         };
         self.history.insert(epoch, (catalog.clone(), tables.clone()));
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));
-        for (id, relation) in catalog.iter() {
+        // Copies of hot keys' rows are judged by the joins that read them.
+        for (id, relation) in catalog.iter().filter(|(_, it)| !it.index().is_some_and(|index| index.has_copies())) {
             let trails = commit.trailing.cause(id).is_some();
             if let Some(record) = commit.last_whole(id).and_then(|whole| whole.record) {
                 let whole: &Commit = &bucket.get_document(record).await.unwrap();

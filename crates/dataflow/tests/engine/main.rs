@@ -5,6 +5,7 @@ mod cluster;
 mod containment;
 mod costs;
 mod fusion;
+mod hot_keys;
 mod long_keys;
 mod operators;
 mod sharing;

@@ -16,6 +16,7 @@ mod digests;
 mod exchange;
 mod follow;
 mod grid;
+mod hot_keys;
 mod inbox;
 mod inflow;
 mod lease;
@@ -159,6 +160,7 @@ impl Worker {
         shared.environment.runtime.spawn(shared.clone().follow());
         shared.environment.runtime.spawn(shared.clone().listen());
         shared.host.background.spawn(shared.clone().keep_second_home());
+        shared.host.background.spawn(shared.clone().watch_hot_keys());
         Self(shared)
     }
 

@@ -78,7 +78,7 @@ impl Snapshots {
                 .map(Result::ok)
         };
         choose_truncations(catalog, view, (&self.host, commit.members.len()), sample).await;
-        find_hot_keys(catalog, view, &self.host.tuning, sample).await;
+        find_hot_keys(catalog, view, (&self.host, commit.members.len()), sample).await;
         for IndexCandidate { index, .. } in &view.index_candidates {
             if indexes::may_be_coming(catalog, index)
                 && sample(index.on, index.columns()).await.is_some_and(|it| it.relation_rows <= SAMPLE_ROWS as u64)

@@ -161,7 +161,11 @@ impl Audit {
                 rows.insert(id, Err(SqlState::NOT_READY.error("trailing")));
                 continue;
             }
-            let stored = copies(&self.stored((&commit, &catalog), &manifests, id, 0), &relation.visible());
+            let mut stored = self.stored((&commit, &catalog), &manifests, id, 0);
+            if relation.index().is_some_and(|index| index.has_copies()) {
+                stored = indexes::without_copies(&stored);
+            }
+            let stored = copies(&stored, &relation.visible());
             let mut expected = match relation.view() {
                 Some(view) => recompute(&view.plan, &|upstream| rows[&upstream].clone()),
                 None => {
@@ -273,6 +277,8 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
         Mark::ShadowDropped.hit_if(!is_taken_over && next.catalog.get(id).is_none());
         Mark::RebuiltForBacklog.hit_if(is_taken_over && matches!(cause, Cause::Backlog(_)));
         Mark::RebuiltWhenOutgrown.hit_if(is_taken_over && cause == Cause::Outgrown);
+        let skews = [last, next].map(|it| it.catalog.get(of).and_then(|it| it.view()).map(|view| &view.skews));
+        Mark::RebuiltForHotKeys.hit_if(is_taken_over && skews[0] != skews[1]);
         Mark::RebuiltUnderReaders
             .hit_if(is_taken_over && next.catalog.iter().any(|(_, it)| it.upstream().contains(&of)));
     }
