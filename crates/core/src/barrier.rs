@@ -173,6 +173,8 @@ pub struct Outgrown {
     pub key: Vec<usize>,
     /// The index candidates that it would have [without them](crate::catalog::View::without_broadcasts).
     pub index_candidates: Vec<IndexCandidate>,
+    /// The skews with which those were listed.
+    pub skews: Vec<crate::skew::Skew>,
 }
 
 /// Why a view's part of an epoch was discarded.

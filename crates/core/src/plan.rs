@@ -156,6 +156,28 @@ impl Plan {
         }
     }
 
+    /// The column of a relation that one of its columns is a copy of, if its values are likely to be about as frequent in both.
+    pub fn origin(&self, column: usize) -> Option<(RelationId, usize)> {
+        let of_join = |left: &Self, right: &Self, kind: JoinKind| match column.checked_sub(left.width()) {
+            None => left.origin(column),
+            Some(column) => (kind != JoinKind::Mark).then(|| right.origin(column)).flatten(),
+        };
+        match self {
+            Self::Scan { relation, columns } => Some((*relation, columns[column])),
+            Self::Project(input, values) => match values[column] {
+                Expr::Column(column) => input.origin(column),
+                Expr::Call { .. } => None,
+            },
+            Self::Unnest { input, kept, .. } => input.origin(*kept.get(column)?),
+            Self::Filter(input, _) | Self::Window { input, .. } | Self::Compare { input, .. } => {
+                (column < input.width()).then(|| input.origin(column)).flatten()
+            }
+            Self::Join { left, right, kind, .. } => of_join(left, right, *kind),
+            Self::RangeJoin(join) => of_join(&join.inputs[0], &join.inputs[1], join.kind),
+            Self::Unit | Self::Now | Self::Union(_) | Self::Aggregate { .. } | Self::TopN { .. } => None,
+        }
+    }
+
     /// The plans just below it.
     pub fn inputs(&self) -> Vec<&Self> {
         match self {

@@ -67,6 +67,8 @@ pub struct Skew {
     pub salting: Salting,
     /// The hot keys that made salting worth its cost. The others have less than a worker's share of the rows.
     pub hottest: Vec<u32>,
+    /// The keys that were left out because a join's other side has too many rows of them to copy.
+    pub contested: Vec<u32>,
 }
 
 /// What a ready view is to be built again with, as a key has turned hot or the cluster has grown.
@@ -122,7 +124,8 @@ impl Skew {
     /// The salting of the latest view of `catalog` whose own would do in its place.
     pub fn known_in<'a>(&self, catalog: &'a Catalog) -> Option<&'a Salting> {
         let known = catalog.views().flat_map(|(_, view)| &view.skews);
-        known.filter(|other| self.is_met_by(other)).last().map(|other| &other.salting)
+        let copies_little = |other: &&Self| !self.contested.iter().any(|&key| other.salting.is_hot(key));
+        known.filter(|other| self.is_met_by(other)).filter(copies_little).last().map(|other| &other.salting)
     }
 }
 

@@ -11,10 +11,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::{BulkWrite, Dml, Seen, Step, Ticket};
 use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bundle, DeliveredLayer, Layout, Loose, Sorted};
+use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::host::quota::Demand;
+use crate::pointers::Pointers;
 use crate::shard;
 
 /// With fewer rows than this for each owner, blocks would cost more than their rows.
@@ -94,11 +95,11 @@ impl Piece {
     }
 }
 
-/// One receiver's part of a backfill's [shipment](crate::runtime::shipment), for one arrangement.
+/// One receiver's part of a backfill's [shipment](crate::runtime::shipment) for one arrangement, or all its stored parts of an epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Delivery {
     Rows(Piece),
-    Stored(ArrangementId, DeliveredLayer),
+    Stored(Pointers),
 }
 
 /// The pieces of one arrangement that have come to their owner.

@@ -22,6 +22,7 @@ mod host;
 mod lookup;
 mod operator;
 mod output;
+mod pointers;
 mod profile;
 mod read;
 mod request;
@@ -35,8 +36,8 @@ mod write;
 pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
 pub use graph::{
-    Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, find_later_hot_keys, inherit_key, list_index_candidates,
-    list_seeds, pending_of, replan,
+    Bind, Finalizer, PhysicalPlanner, choose_truncations, find_hot_keys, find_later_hot_keys, inherit_key,
+    list_index_candidates, list_seeds, pending_of, replan,
 };
 pub use host::pages::Pages;
 pub use host::panics::is_panic_contained;

@@ -36,7 +36,13 @@ pub(crate) fn observe(
         let backlog = parts.get(&id).and_then(|parts| backlog(parts));
         let wanted = backlog.or(outgrown.map(|_| Cause::Outgrown));
         let wanted = wanted.filter(|&wanted| {
-            let is_due = |(_, it, cause): &(_, &Arc<Relation>, _)| outdoes(wanted, *cause, it.failure().is_some());
+            // One that only spreads other keys would have outgrown its plan too.
+            let only_spreads =
+                |it: &View| it.skews != view.skews && (&it.plan, &it.truncations) == (&view.plan, &view.truncations);
+            let is_due = |(_, it, cause): &(_, &Arc<Relation>, _)| {
+                outdoes(wanted, *cause, it.failure().is_some())
+                    || *cause == Cause::Outgrown && it.view().is_some_and(only_spreads)
+            };
             !is_new(id) && view.seeds.is_empty() && present.is_none_or(is_due)
         });
         let has_caught_up = |cause| matches!(cause, Cause::Backlog(_)) && !trailing.contains(&id);
@@ -44,7 +50,8 @@ pub(crate) fn observe(
         definitions.extend(ended.map(|(shadow, ..)| Definition::Drop(*shadow)));
         if let Some(cause) = wanted {
             // Workers needn't say again that the view's own plan is outgrown.
-            let is_replanned = |it: &&View| (&it.plan, &it.truncations, &it.skews) != (&view.plan, &view.truncations, &view.skews);
+            let is_replanned =
+                |it: &&View| (&it.plan, &it.truncations, &it.skews) != (&view.plan, &view.truncations, &view.skews);
             let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
             let view = outgrown.map_or_else(|| planned.clone(), |outgrown| partitioned(view, outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
@@ -78,8 +85,8 @@ fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
     }
 }
 
-fn partitioned(view: &View, Outgrown { key, index_candidates, .. }: &Outgrown) -> View {
-    View { index_candidates: index_candidates.clone(), ..view.without_broadcasts(key.clone()) }
+fn partitioned(view: &View, Outgrown { key, index_candidates, skews, .. }: &Outgrown) -> View {
+    View { index_candidates: index_candidates.clone(), skews: skews.clone(), ..view.without_broadcasts(key.clone()) }
 }
 
 /// Gives a view a shadow with other hot keys, if it is still as it was when those were chosen.

@@ -255,7 +255,8 @@ impl Teller<'_> {
                 Transform::Level(_) => names.push("level".into()),
                 Transform::Spread | Transform::SpreadHot { .. } | Transform::Broadcast => names.push("shard".into()),
                 Transform::Salt(_, salting) => {
-                    let (count, verb) = (salting.hot.len(), if salting.deal == Deal::Copies { "copy" } else { "spread" });
+                    let (count, verb) =
+                        (salting.hot.len(), if salting.deal == Deal::Copies { "copy" } else { "spread" });
                     line += &format!("{verb} {count} hot key{} -> ", if count == 1 { "" } else { "s" });
                     names.push("shard".into());
                 }

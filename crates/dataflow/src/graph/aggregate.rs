@@ -193,7 +193,9 @@ impl Lowering<'_> {
                     self.shortlists.push(self.next_arrangement());
                 } else if keys.is_empty() && self.may_be_large(&values) {
                     values = self.shortlist(values, Transform::Spread, top);
-                } else if let Some(best) = self.shortlist_hot_keys((plan, &[keys, &[column]].concat()), &values, top, false) {
+                } else if let Some(best) =
+                    self.shortlist_hot_keys((plan, &[keys, &[column]].concat()), &values, top, false)
+                {
                     values = best;
                     self.shortlists.push(self.next_arrangement());
                 }

@@ -157,18 +157,23 @@ impl Saltable {
         let salts = (workers * SALTS_PER_WORKER).next_power_of_two().clamp(MIN_SALTS, MAX_SALTS);
         rows_by_key.retain(|_, of_key| *of_key * (share_count * PARTS_PER_SHARE) as f64 > rows);
 
+        let mut contested = Vec::new();
         let extra_rows = match &self.partner {
-            _ if !rows_by_key.values().any(|&of_key| is_over(of_key, rows)) => 0.0,
+            _ if rows_by_key.is_empty() => 0.0,
             Some((index, is_in_place)) => {
                 let mut other = sample(index.on, index.columns()).await?;
                 let (other_rows, sampled) = (other.relation_rows as f64, other.rows.len().max(1) as f64);
-                if let Some(has_key) = not_null(&other.rows, &key) {
+                if !other.rows.is_empty()
+                    && let Some(has_key) = not_null(&other.rows, &key)
+                {
                     other.rows = other.rows.filter(&has_key);
                     other.relation_rows = (other_rows * other.rows.len() as f64 / sampled) as u64;
                 }
                 // A key that is hot on both sides would have more copies than it has rows to spread. Tests have fewer rows than salts.
                 let (copied, copies) = (self::rows_by_key(&other, &key), salts.min(host.tuning.batch_rows) as f64);
-                rows_by_key.retain(|key, of_key| copied.get(key).is_none_or(|copied| copied * copies < *of_key));
+                let is_contested =
+                    |key: &u32, of_key: &mut f64| copied.get(key).is_some_and(|it| it * copies >= *of_key);
+                contested.extend(rows_by_key.extract_if(.., is_contested).map(|(key, _)| key));
                 if *is_in_place { other_rows / self.fraction(host, &own.rows) } else { other_rows }
             }
             None if is_join => 0.0,
@@ -182,6 +187,7 @@ impl Saltable {
         Some(Skew {
             site: self.site.clone(),
             hottest: hottest.map(|(key, _)| *key).collect(),
+            contested,
             salting: Salting { hot: rows_by_key.into_keys().collect(), salts: salts as u16, deal },
         })
     }

@@ -70,6 +70,7 @@ impl Lowering<'_> {
             .supplies
             .get(self.index_candidates.len())
             .map_or(Supply::Open, |index_candidate| index_candidate.supply.clone());
+        let salting = index.salting.clone();
         let index_candidate = IndexCandidate {
             index,
             is_filtered: !filter_project.filters.is_empty(),
@@ -89,6 +90,7 @@ impl Lowering<'_> {
                 (rows_of(id), (self.upstream)(id).index.clone().expect("an index"))
             }
         };
+        assert_eq!(index.salting, salting, "an index whose salts are not those of the view's other state");
         Some((
             input,
             filter_project.moved(|column| index.place(column).expect("an index that covers the index candidate")),

@@ -13,7 +13,6 @@
 
 use arrow::datatypes::DataType;
 use seamline_core::RelationId;
-use seamline_core::expr::Expr;
 use seamline_core::index::Index;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking, SortKey};
 use seamline_core::skew::{Deal, Reader, Salting, Site};
@@ -41,7 +40,7 @@ impl Lowering<'_> {
     ) -> Option<Stream> {
         let layout = Layout::new(rows.types.clone(), top.keys, top.order);
         let (index, first) = (self.index_for(rows, &layout), layout.rest().first()?.column);
-        let reader = Reader::Ranking(origin(plan, columns[first]).map(|(_, column)| column));
+        let reader = Reader::Ranking(plan.origin(columns[first]).map(|(_, column)| column));
         let site = self.saltable((plan, columns), top.keys, index.clone(), reader)?;
         let salted = self.skew_at(Saltable { limit: top.limit, ..site })?;
 
@@ -123,7 +122,7 @@ impl Lowering<'_> {
         stored: Option<(Index, FilterProject)>,
         reader: Reader,
     ) -> Option<Saltable> {
-        let origins = Vec::from_iter(columns.iter().map(|&column| origin(plan, column)));
+        let origins = Vec::from_iter(columns.iter().map(|&column| plan.origin(column)));
         let on = origins[*key.first()?]?.0;
         let of_relation = |origin: &Option<(RelationId, usize)>| origin.filter(|it| it.0 == on).map(|it| it.1);
         let key: Vec<_> = key.iter().map(|&column| of_relation(&origins[column])).collect::<Option<_>>()?;
@@ -154,27 +153,5 @@ impl Stream {
     pub(super) fn salted(mut self, key: &[usize], salting: Salting) -> Self {
         self.types.push(DataType::Int32);
         self.then(Transform::Salt(key.to_vec(), salting))
-    }
-}
-
-/// The column of a relation that a `column` of `plan` is a copy of, if its values are likely to be about as frequent in both.
-fn origin(plan: &Plan, column: usize) -> Option<(RelationId, usize)> {
-    let of_join = |left: &Plan, right: &Plan, kind: JoinKind| match column.checked_sub(left.width()) {
-        None => origin(left, column),
-        Some(column) => (kind != JoinKind::Mark).then(|| origin(right, column)).flatten(),
-    };
-    match plan {
-        Plan::Scan { relation, columns } => Some((*relation, columns[column])),
-        Plan::Project(input, values) => match values[column] {
-            Expr::Column(column) => origin(input, column),
-            Expr::Call { .. } => None,
-        },
-        Plan::Unnest { input, kept, .. } => origin(input, *kept.get(column)?),
-        Plan::Filter(input, _) | Plan::Window { input, .. } | Plan::Compare { input, .. } => {
-            (column < input.width()).then(|| origin(input, column)).flatten()
-        }
-        Plan::Join { left, right, kind, .. } => of_join(left, right, *kind),
-        Plan::RangeJoin(join) => of_join(&join.inputs[0], &join.inputs[1], join.kind),
-        Plan::Unit | Plan::Now | Plan::Union(_) | Plan::Aggregate { .. } | Plan::TopN { .. } => None,
     }
 }

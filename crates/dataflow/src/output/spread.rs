@@ -97,6 +97,8 @@ pub(crate) fn every_key(rows: &Changes) -> Changes {
 fn with_each(rows: &Changes, keys: Range<usize>) -> Changes {
     let (places, count) = (0..rows.len() * keys.len(), keys.len());
     let mut copies = rows.take(&UInt32Array::from_iter_values(places.clone().map(|place| (place / count) as u32)));
-    copies.columns.push(Arc::new(Int32Array::from_iter_values(places.map(|place| (keys.start + place % count) as i32))));
+    copies
+        .columns
+        .push(Arc::new(Int32Array::from_iter_values(places.map(|place| (keys.start + place % count) as i32))));
     copies
 }

@@ -34,7 +34,8 @@ impl AccessPath {
     /// A relation's own, and then those of its ready indexes.
     pub fn all(catalog: &Catalog, id: RelationId) -> impl Iterator<Item = Self> {
         let indexes = catalog.iter().filter_map(move |(own, relation)| {
-            let index = relation.index().filter(|index| index.on == id && relation.is_ready() && !index.has_copies())?;
+            let index =
+                relation.index().filter(|index| index.on == id && relation.is_ready() && !index.has_copies())?;
             Some((own, Some(index)))
         });
         let mut graphs = Graphs::default();

@@ -71,7 +71,7 @@ impl Dataflow {
             let mut new = Some(definition.without_broadcasts(key.clone()))
                 .filter(|new| new.plan != definition.plan || new.truncations != definition.truncations)?;
             list_index_candidates(&self.catalog, &mut new);
-            Some(Outgrown { view: id, key, index_candidates: new.index_candidates })
+            Some(Outgrown { view: id, key, index_candidates: new.index_candidates, skews: new.skews })
         };
         self.views.iter().filter_map(outgrown).collect()
     }

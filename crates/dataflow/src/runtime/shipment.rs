@@ -31,6 +31,7 @@ use super::view::{Build, Layers, Shipment, View};
 use crate::exchange::{Arrived, Delivery, Piece};
 use crate::host::budget::EpochBudget;
 use crate::host::run_on;
+use crate::pointers::Pointers;
 use crate::{Host, Tuning, shard};
 
 type Views = BTreeMap<RelationId, View>;
@@ -139,6 +140,7 @@ impl Dataflow {
             Some((shipment.made_after, shipment.bytes(), id))
         };
         let mut ready = BTreeSet::from_iter(self.views.iter().filter_map(|(&id, view)| next(id, view)));
+        let mut pointers = BTreeMap::<_, Pointers>::new();
         self.has_delivered_layers = false;
         while let Some((.., id)) = ready.pop_first() {
             let view = self.views.get_mut(&id).expect("a view with a shipment");
@@ -154,12 +156,13 @@ impl Dataflow {
             let Shipment { reached, pieces, stored, .. } = build.shipments.pop_front().expect("just seen");
             pieces.into_iter().for_each(|piece| outgoing[piece.owner].push(Delivery::Rows(piece)));
             for (receiver, id, layer) in stored {
-                outgoing[receiver].push(Delivery::Stored(id, self.state.deliver(layer, reached.has_scanned)));
+                pointers.entry(receiver).or_default().0.push((id, self.state.deliver(layer, reached.has_scanned)));
                 self.has_delivered_layers = true;
             }
             build.emit(reached);
             ready.extend(next(id, view));
         }
+        pointers.into_iter().for_each(|(receiver, it)| outgoing[receiver].push(Delivery::Stored(it)));
         Ok(outgoing)
     }
 
@@ -169,7 +172,9 @@ impl Dataflow {
         for delivery in deliveries {
             match delivery {
                 Delivery::Rows(piece) => arrived.entry(piece.id).or_default().add(piece),
-                Delivery::Stored(id, layer) => layers.entry(id).or_default().push(layer),
+                Delivery::Stored(it) => {
+                    it.0.into_iter().for_each(|(id, layer)| layers.entry(id).or_default().push(layer))
+                }
             }
         }
         let merge = |(id, rows): (ArrangementId, Arrived)| {

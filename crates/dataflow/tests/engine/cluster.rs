@@ -202,7 +202,9 @@ impl Cluster {
     async fn sample(&self, relation: RelationId, columns: Vec<usize>) -> Option<cluster::Sample> {
         let ((commit, catalog, _), caller) = (self.committed.as_ref()?, self.network.clone() as _);
         catalog.get(relation)?;
-        seamline_dataflow::sample(&self.network.hosts[0], &caller, (commit, catalog), relation, columns, 1 << 14).await.ok()
+        seamline_dataflow::sample(&self.network.hosts[0], &caller, (commit, catalog), relation, columns, 1 << 14)
+            .await
+            .ok()
     }
 
     pub fn define(&mut self, definition: Definition) {

@@ -43,7 +43,8 @@ impl Shared {
         let (latest, mut commands) = (self.snapshots.latest().await?, Vec::new());
         let (commit, catalog, caller) = (&latest.commit, &*latest.catalog, self.calls.clone() as _);
         let is_first = commit.members.first().is_some_and(|first| first.name == self.me.name);
-        let sample = |of, columns| sample(&self.host, &caller, (commit, catalog), of, columns, SAMPLE_ROWS).map(Result::ok);
+        let sample =
+            |of, columns| sample(&self.host, &caller, (commit, catalog), of, columns, SAMPLE_ROWS).map(Result::ok);
         for (id, _) in catalog.iter().filter(|(id, _)| is_first && !commit.trailing.was_never_whole(*id)) {
             let respread = find_later_hot_keys(catalog, id, (&self.host, commit.members.len()), sample).await;
             commands.extend(respread.map(|it| Command::Respread(Box::new(it))));

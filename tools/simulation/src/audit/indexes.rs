@@ -15,7 +15,8 @@ pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
         let is_ready = next.get(id).is_some_and(|view| view.is_ready());
         Mark::HotKeySpread.hit_if(view.index_candidates.iter().any(|it| it.index.salting.is_some()));
         Mark::HotKeyCopied.hit_if(view.index_candidates.iter().any(|it| it.index.has_copies()));
-        Mark::SaltedIndexShared.hit_if(view.index.as_ref().is_some_and(|it| it.salting.is_some()) && readers(next, id).count() > 1);
+        Mark::SaltedIndexShared
+            .hit_if(view.index.as_ref().is_some_and(|it| it.salting.is_some()) && readers(next, id).count() > 1);
         Mark::BackfilledFromSeed.hit_if(is_seeded);
         Mark::RecoveredAmidBackfillFromSeed.hit_if(is_seeded && was_seeded && has_recovered);
         Mark::DonorLost.hit_if(was_seeded && !is_seeded && !is_ready);

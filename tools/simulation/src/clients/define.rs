@@ -1,5 +1,6 @@
 //! Commands: views come, go, and are throttled.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -10,8 +11,10 @@ use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
 use seamline_core::index::Truncation;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
-use seamline_core::{RelationId, Result, SqlState};
-use seamline_model::{Planner, SHAPES, Shape, recompute, with_long_keys};
+use seamline_core::skew::{Deal, Reader, Salting, Site, Skew};
+use seamline_core::{Changes, RelationId, Result, SqlState};
+use seamline_model::{Planner, SHAPES, Shape, batch_of, recompute, with_long_keys};
+use seamline_store::Layout;
 use tokio::time::sleep;
 
 use super::{BEING_REPLACED, Session, is_refusal, lost_race};
@@ -346,7 +349,31 @@ pub(super) fn view_of(
     // These tables are too small for a truncation to be chosen by its gain.
     let truncation = Truncation { number: 0, index: None, hot_keys: Vec::new() };
     let truncations = Vec::from_iter((placement == Placement::Other).then_some(truncation));
-    Some(View { rate_limit, placement, truncations, ..View::new(Default::default(), plan) })
+    let skews = if placement == Placement::Owner { skews_of_joins(&plan) } else { Vec::new() };
+    Some(View { rate_limit, placement, truncations, skews, ..View::new(Default::default(), plan) })
+}
+
+/// Skews for both sides of each join in `plan`, in which the even keys are hot. These tables seldom have one that is worth its copies.
+fn skews_of_joins(plan: &Plan) -> Vec<Skew> {
+    let mut skews = Vec::from_iter(plan.inputs().into_iter().flat_map(skews_of_joins));
+    if let Plan::Join { left, right, on, .. } = plan
+        && let [(left_key, right_key)] = on[..]
+        && let [Some(left), Some(right)] = [left.origin(left_key), right.origin(right_key)]
+    {
+        let keys = Vec::from_iter((0..8).map(|half| vec![Some(2 * half)]).chain([vec![None]]));
+        let hashes = Layout::new(vec![DataType::Int64], &[0], &[]).key_hashes(&Changes::of(&batch_of(&keys, 1), 1));
+        let hot = Vec::from_iter(BTreeSet::from_iter(hashes.into_iter().map(|hash| (hash >> 32) as u32)));
+        for ((on, key), (partner, partner_key)) in [(left, right), (right, left)] {
+            let (reader, deal) = (Reader::Join(Some((partner, vec![partner_key]))), Deal::By(vec![0, 1, 2]));
+            skews.extend([false, true].map(|is_derived| Skew {
+                site: Site { on, key: vec![key], is_derived, reader: reader.clone() },
+                salting: Salting { hot: hot.clone(), salts: 3, deal: deal.clone() },
+                hottest: Vec::new(),
+                contested: Vec::new(),
+            }));
+        }
+    }
+    skews
 }
 
 /// How many leading columns views may read: also the first that was added, which is never changed again.

@@ -22,8 +22,15 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::write::Writer;
 
 /// The names of the fields that released formats have, and that are no longer read.
-const RETIRED: &[&str] =
-    &["access_history", "has_checked_columns", "has_old_rejects", "hot_keys", "once_local", "revocations", "writer_zones"];
+const RETIRED: &[&str] = &[
+    "access_history",
+    "has_checked_columns",
+    "has_old_rejects",
+    "hot_keys",
+    "once_local",
+    "revocations",
+    "writer_zones",
+];
 
 /// What a value is. Each says what the number in its head means, and what follows that.
 #[derive(Clone, Copy, Debug, PartialEq)]
