@@ -84,7 +84,7 @@ impl Index {
         Self { salting: Some(salting), ..self }
     }
 
-    /// Whether it has the rows of hot keys several times. Only a join can read such an index.
+    /// Whether it has the rows of hot keys several times. Only a join has a use for such an index.
     pub fn has_copies(&self) -> bool {
         self.salting.as_ref().is_some_and(|salting| salting.deal == Deal::Copies)
     }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::graph::Finalizer;
 use crate::host::run_on;
+use crate::output::spread;
 use crate::scalar::{Scalar, truth};
 
 /// With more keys than this, a scan is no worse.
@@ -42,6 +43,8 @@ pub(crate) struct Selector {
     filter: Option<Expr>,
     /// If it is given a view's totals in place of its rows.
     finalizer: Option<Arc<Finalizer>>,
+    /// Whether it is given an index with a copy of some rows for each salt, of which it takes the first salt's.
+    pub skips_copies: bool,
 }
 
 /// A range of rows. Keys are hashed, so it has a part in every partition, unless it lies within one key.
@@ -98,7 +101,11 @@ impl Selector {
         columns: Option<&[usize]>,
     ) -> Result<Selected> {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
+        let wanted = wanted.filter(|_| !self.skips_copies);
         let (mut rows, next) = self.candidates(host, trace, from, bytes, wanted.as_deref()).await?;
+        if self.skips_copies {
+            rows = spread::without_copies(&rows);
+        }
         if let Some(finalizer) = &self.finalizer {
             rows = metered(|| finalizer.rows(&*host.compiler, trace.layout().key().len(), &rows))??;
         }

@@ -4,7 +4,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, Int32Array, UInt32Array};
+use arrow::array::{AsArray, BooleanArray, Int32Array, UInt32Array};
+use arrow::datatypes::Int32Type;
+use seamline_core::dictionary::decode;
 use seamline_core::skew::{Deal, Salting};
 use seamline_core::{Changes, Partition};
 use seamline_store::Layout;
@@ -87,6 +89,12 @@ pub(crate) fn salted(
         (1..salts).step_by(step).map(move |first| with_each(&hot, first..salts.min(first + step)))
     });
     [rows].into_iter().chain(copies)
+}
+
+/// Each of some [`salted`] rows that were dealt as copies, once.
+pub(crate) fn without_copies(rows: &Changes) -> Changes {
+    let salts = decode(rows.columns.last().expect("a salt"));
+    rows.filter(&salts.as_primitive::<Int32Type>().values().iter().map(|&salt| salt == 0).collect())
 }
 
 /// Each row, once with every value that such a column can have.

@@ -28,6 +28,8 @@ pub(crate) struct AccessPath {
     /// For an index, the relation's columns that it stores.
     pub columns: Option<Vec<usize>>,
     pub salting: Option<Salting>,
+    /// Whether the relation is itself an index that [has copies](Index::has_copies).
+    pub has_copies: bool,
 }
 
 impl AccessPath {
@@ -45,6 +47,7 @@ impl AccessPath {
             finalizer: graphs.finalizer(catalog, relation),
             columns: index.map(Index::columns),
             salting: index.and_then(|index| index.salting.clone()),
+            has_copies: catalog.get(relation).and_then(|it| it.index()).is_some_and(Index::has_copies),
         })
     }
 
@@ -97,6 +100,7 @@ impl Access {
         let mut all = AccessPath::all(catalog, read.relation).filter_map(|path| {
             let (selection, columns) = path.translate(read, trailing)?;
             let mut selector = Selector::new(&selection, &path.layout, partition_count);
+            selector.skips_copies = path.has_copies;
             if path.depth() > path.layout.key().len()
                 && let span = Span::of(&selection, &path.layout, path.depth(), partition_count)
                 && span.columns > path.layout.key().len()

@@ -105,7 +105,8 @@ impl Lookups {
 
 impl<'a> Route<'a> {
     fn best(paths: &'a [AccessPath], commit: &Commit, lookup: &Lookup) -> Option<Self> {
-        let mut routes = paths.iter().filter_map(|path| Self::new(path, commit, lookup)).peekable();
+        let mut routes =
+            paths.iter().filter(|path| !path.has_copies).filter_map(|path| Self::new(path, commit, lookup)).peekable();
         let by_own_key = routes.next_if(|it| it.path.columns.is_none() && matches!(it.target, Target::Keys { .. }));
         by_own_key.or_else(|| routes.max_by_key(Self::narrowness))
     }

@@ -299,8 +299,7 @@ impl Cluster {
         };
         self.history.insert(epoch, (catalog.clone(), tables.clone()));
         self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));
-        // Copies of hot keys' rows are judged by the joins that read them.
-        for (id, relation) in catalog.iter().filter(|(_, it)| !it.index().is_some_and(|index| index.has_copies())) {
+        for (id, relation) in catalog.iter() {
             let trails = commit.trailing.cause(id).is_some();
             if let Some(record) = commit.last_whole(id).and_then(|whole| whole.record) {
                 let whole: &Commit = &bucket.get_document(record).await.unwrap();

@@ -447,7 +447,6 @@ fn the_owner_of_a_hot_key_is_sent_pointers_and_not_rows() {
         let (few, many) = (burst(seed, 4_000, 2_000).await, burst(seed, 8_000, 2_000).await);
         let in_frames = burst(seed, 4_000, 1 << 30).await;
         assert!(10 * few.max(many) < in_frames, "{few} and {many} bytes, and {in_frames} without a limit");
-        println!("{few} and {many}");
         assert!(few.max(many) < 15_000, "{few} and {many} bytes");
     });
 }
