@@ -32,7 +32,7 @@ deleted rows, a sample adds up those that agree in its columns, and we had asked
 | the top 3 by carrier, not salted | 2.10, 2.06 | 2.85, 2.14 |
 | `max` by four states, not salted | 2.91, 4.77 | 2.45 to 3.98 |
 
-## What is left
+## What was left
 
-- The rows of a join's or a window's hot key are still stored by one worker, and so are those of a shared index. A window without a bounded reach computes its key on one thread.
-- A top N of a join or by a computed order is not salted, as only relations are sampled for it. Nor is a key that becomes hot later.
+Joins, shared indexes and keys that turn hot later were not salted, which [120 workers](day-on-120.md) could not afford. [Salted indexes](salted-indexes.md) replaced the private copies.
+A window's hot key is still stored by one worker, and one without a bounded reach is computed on one thread.

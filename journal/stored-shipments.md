@@ -57,7 +57,8 @@ Its catch-ups were too large for the frames, so each stage stored its output, an
 Now they start all fetches at once, and a catch-up may put up to a flush into the frames, from all senders together. The two changes were made together, so their shares are unknown. `tests/test_slow_reads.py` has the case, with reads of a second.
 A stream whose catch-ups exceed that limit can still meet the same wait.
 
-**One check is looser than before.** A round of a bulk shuffle brought a hot key's owner under 15,000 bytes in the engine's test, whatever the rows. Pointers have no such bound: they take 16,650 bytes there, and 24,667 for twice the rows, against 318,000 for the rows themselves.
+**One check was looser for a while.** A round of a bulk shuffle brought a hot key's owner under 15,000 bytes in the engine's test, whatever the rows. Pointers have no such bound: they took 16,650 bytes there, and 24,667 for twice the rows, against 318,000 for the rows themselves.
+A sender's pointers for one receiver are now compressed together (`dataflow/pointers`). They take at most 3,286 and 5,028 bytes, and the test has its first bound again. They still grow with the rows, and that test's keys are all alike, so others will shrink less.
 
 ## Can the checks fail?
 

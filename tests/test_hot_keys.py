@@ -1,6 +1,7 @@
 """A key that has a large part of a table's rows: its minimums, top-Ns and joins are spread over all workers."""
 
 from harness import patiently, until
+from harness.releases import release_of_format_30
 
 ROWS = 1_200_000
 VIEWS = {
@@ -99,3 +100,18 @@ def test_views_are_built_again_once_for_a_key_that_turns_hot(launch):
     load(cluster)
     until(lambda: all(is_spread(cluster, name) for name in views), "the views are spread")
     assert_exact(cluster, views | {"above": "SELECT count(*), sum(id) FROM earliest"}, "DELETE FROM t WHERE id < 100")
+
+
+def test_the_private_salted_copies_of_format_30_go_on(launch):
+    views = {"earliest": FIRST.format(3), "least": "SELECT key, min(id), count(*) FROM t WHERE n > 5 GROUP BY key", "joined": VIEWS["joined"]}
+    with release_of_format_30():
+        cluster = launch(workers=2, threads=2)
+        create_tables(cluster)
+        load(cluster)
+        create(cluster, views)
+        plan = plan_of(cluster, "MATERIALIZED VIEW earliest")
+        assert "exchange by (key, shard)" in plan
+        cluster.kill()
+    cluster.start()
+    assert_exact(cluster, views, "DELETE FROM t WHERE id < 100")
+    assert plan_of(cluster, "MATERIALIZED VIEW earliest") == plan

@@ -1,4 +1,5 @@
 use seamline_core::catalog::Cause;
+use seamline_core::skew::{Deal, Reader, Respread, Salting, Site, Skew};
 use seamline_core::{Error, Outgrown};
 
 use super::views::backfilling;
@@ -127,6 +128,38 @@ fn an_outgrown_view_keeps_its_rows_unless_it_has_errors() {
         assert_eq!(shadows(story.symptoms(outgrown).wait(5000)), [(V, Cause::Outgrown, "backfilling")]);
         assert_eq!(barriers_with(finish(story.symptoms(symptoms)), expected), 1);
     }
+}
+
+/// Asks for a view to be built again with these `hot` keys, of which only the first is needed.
+fn respread(view: RelationId, state_version: (u32, u32), hot: &[u32]) -> Command {
+    let site = Site { on: RelationId(2), key: vec![0], is_derived: false, reader: Reader::Ranking(None) };
+    let salting = Salting { hot: hot.to_vec(), salts: 32, deal: Deal::By(Vec::new()) };
+    let skews = vec![Skew { site, salting, hottest: vec![hot[0]], contested: Vec::new() }];
+    Command::Respread(Box::new(Respread { view, state_version, key: vec![0], skews, index_candidates: Vec::new() }))
+}
+
+fn hot_keys(story: &Story, view: RelationId) -> Vec<u32> {
+    let skews = &story.committed.get(view).unwrap().view().unwrap().skews;
+    skews.iter().flat_map(|skew| skew.salting.hot.clone()).collect()
+}
+
+#[test]
+fn a_view_is_built_again_once_for_its_hot_keys_and_adopts_those_of_others() {
+    let mut story = ready();
+    story.command(respread(V, (0, 0), &[1, 2])).command(respread(V, (0, 0), &[7])).wait(3000);
+    assert_eq!(shadows(&story), [(V, Cause::Outgrown, "backfilling")]);
+    finish(&mut story).command(respread(V, (0, 0), &[7])).wait(3000);
+    assert_eq!((shadows(&story), hot_keys(&story, V)), (Vec::new(), vec![1, 2]));
+    finish(story.command(respread(W, (0, 0), &[1, 3])).wait(3000));
+    assert_eq!(hot_keys(&story, W), [1, 2]);
+}
+
+#[test]
+fn a_shadow_for_hot_keys_gives_way_to_one_for_an_outgrown_plan() {
+    let mut story = ready();
+    story.command(respread(V, (0, 0), &[1])).wait(3000).symptoms(outgrown).wait(5000);
+    let shadows = Vec::from_iter(story.committed.shadows().map(|(id, ..)| id));
+    assert_eq!(shadows, [RelationId(NEXT.0 + 1)]);
 }
 
 #[test]

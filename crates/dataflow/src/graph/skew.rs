@@ -126,7 +126,8 @@ impl Lowering<'_> {
         let on = origins[*key.first()?]?.0;
         let of_relation = |origin: &Option<(RelationId, usize)>| origin.filter(|it| it.0 == on).map(|it| it.1);
         let key: Vec<_> = key.iter().map(|&column| of_relation(&origins[column])).collect::<Option<_>>()?;
-        if [RelationId::UNIT, RelationId::CLOCK].contains(&on) {
+        // A sample is of a few whole partitions, and so says nothing of a key that picks the partition. Nor has a built-in one any.
+        if self.layout(rows_of(on)).key_columns().iter().all(|column| key.contains(column)) {
             return None;
         }
         let site = Site { on, key: key.clone(), is_derived: stored.is_none(), reader };

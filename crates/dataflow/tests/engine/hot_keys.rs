@@ -2,10 +2,12 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
+use seamline_dataflow::Tuning;
 use seamline_model::{Planner, Row, Shape};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -173,5 +175,45 @@ fn a_view_is_built_again_only_for_a_key_that_is_clearly_hot_or_a_cluster_that_ha
         }
         fill(&mut cluster, facts, 0).await;
         assert!(cluster.respread(spread, 24).await.is_none(), "a key that has cooled stays spread");
+    });
+}
+
+/// The rows of the fullest of 120 equal ranges of partitions over those of the median one, in the index that `plan` reads if it is
+/// planned for so many `workers`. Its keys are the benchmark's carriers: Zipf(1.1) over 50,000, of which the first has 14%.
+async fn imbalance(plan: fn([RelationId; 2]) -> Plan, workers: usize) -> f64 {
+    let mut cluster = Cluster::start(0, 1, 960).await;
+    cluster.tuning = Tuning { step_rows: 100_000, ..Tuning::default() };
+    cluster.restart(1).await;
+    let (tables, rng) = ([(); 2].map(|()| cluster.create_table(3, &[0])), &mut StdRng::seed_from_u64(0));
+    let carriers = WeightedIndex::new((1..=50_000).map(|rank| f64::from(rank).powf(-1.1))).unwrap();
+    let bid = |id| (vec![Some(id), Some(carriers.sample(rng) as i64), Some(id * 31 % 99_991)], false);
+    cluster.put(tables[0], (0..60_000).map(bid).collect());
+    cluster.commit().await;
+    cluster.create_spread_view(plan(tables), None, workers).await;
+    cluster.finish_backfills().await;
+    cluster.commit().await;
+
+    // The next view scans that index.
+    let (id, mut by_partition) = (cluster.create_spread_view(plan(tables), None, workers).await, [0; 960]);
+    while !cluster.catalog.get(id).unwrap().is_ready() {
+        cluster.epoch().await;
+        for scan in cluster.scans.iter().filter(|scan| scan.upstream == format!("r{}", tables[0].0)) {
+            by_partition[usize::from(scan.partition)] = scan.rows_scanned;
+        }
+    }
+    let mut by_worker = Vec::from_iter(by_partition.chunks(8).map(|rows| rows.iter().sum::<u64>()));
+    by_worker.sort();
+    assert!(view(&cluster, id).shared().next().is_some() && by_worker.iter().sum::<u64>() == 60_000);
+    by_worker[119] as f64 / by_worker[60] as f64
+}
+
+#[test]
+fn the_benchmarks_carriers_are_spread_over_120_workers() {
+    for_seeds(1, |_| async move {
+        for plan in [|[bids, _]: [_; 2]| top_two(bids), |it| join(it, JoinKind::Left, (1, 0), JoinStrategy::ToOne)] {
+            let (unsalted, salted) = (imbalance(plan, 1).await, imbalance(plan, 120).await);
+            println!("{unsalted} {salted}");
+            assert!(unsalted > 20.0 && salted < 2.0, "{unsalted} and {salted} times the median");
+        }
     });
 }

@@ -17,7 +17,9 @@ use super::{Shared, Worker};
 
 /// The least time between two rounds of samples.
 const MIN_PAUSE: Duration = Duration::from_secs(20);
-/// A pause is also this many times as long as the round before it, so that many views take no more of a thread than a few.
+/// The most, which also bounds what a round that was held up can cost.
+const MAX_PAUSE: Duration = Duration::from_secs(600);
+/// Between those, a pause is this many times as long as the round before it. So many views take no more of a thread than a few.
 const PAUSE_PER_ROUND: u32 = 100;
 
 impl Shared {
@@ -27,7 +29,7 @@ impl Shared {
             sleep(pause).await;
             let began = Instant::now();
             let respreads = self.find_respreads().await.unwrap_or_default();
-            pause = MIN_PAUSE.max(began.elapsed() * PAUSE_PER_ROUND).min(MIN_PAUSE * PAUSE_PER_ROUND);
+            pause = (began.elapsed() * PAUSE_PER_ROUND).clamp(MIN_PAUSE, MAX_PAUSE);
             for command in respreads {
                 if let Err(error) = Worker(self.clone()).command(command).await {
                     tracing::debug!("a view's hot keys are left for the next round: {error}");
@@ -37,15 +39,14 @@ impl Shared {
     }
 
     async fn find_respreads(&self) -> Result<Vec<Command>> {
-        if self.assignment().is_err() {
+        if !self.assignment().is_ok_and(|assignment| assignment.me == 0) {
             return Ok(Vec::new());
         }
         let (latest, mut commands) = (self.snapshots.latest().await?, Vec::new());
         let (commit, catalog, caller) = (&latest.commit, &*latest.catalog, self.calls.clone() as _);
-        let is_first = commit.members.first().is_some_and(|first| first.name == self.me.name);
         let sample =
             |of, columns| sample(&self.host, &caller, (commit, catalog), of, columns, SAMPLE_ROWS).map(Result::ok);
-        for (id, _) in catalog.iter().filter(|(id, _)| is_first && !commit.trailing.was_never_whole(*id)) {
+        for (id, _) in catalog.iter().filter(|(id, _)| !commit.trailing.was_never_whole(*id)) {
             let respread = find_later_hot_keys(catalog, id, (&self.host, commit.members.len()), sample).await;
             commands.extend(respread.map(|it| Command::Respread(Box::new(it))));
             tokio::task::yield_now().await;
