@@ -212,7 +212,6 @@ fn the_benchmarks_carriers_are_spread_over_120_workers() {
     for_seeds(1, |_| async move {
         for plan in [|[bids, _]: [_; 2]| top_two(bids), |it| join(it, JoinKind::Left, (1, 0), JoinStrategy::ToOne)] {
             let (unsalted, salted) = (imbalance(plan, 1).await, imbalance(plan, 120).await);
-            println!("{unsalted} {salted}");
             assert!(unsalted > 20.0 && salted < 2.0, "{unsalted} and {salted} times the median");
         }
     });
