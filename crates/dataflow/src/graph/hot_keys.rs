@@ -27,6 +27,8 @@ const PARTS_PER_SHARE: usize = 4;
 const SALTS_PER_WORKER: usize = 4;
 const MIN_SALTS: usize = 32;
 const MAX_SALTS: usize = 4096;
+/// A skewed truncation spreads at least the keys that have one row in this many.
+const ROWS_PER_TRUNCATED_HOT_ROW: usize = 32;
 /// The fraction of its relation's rows that a derived input is assumed to have, where overrating that would have a table copied.
 const DERIVED_FRACTION: f64 = 1.0 / 16.0;
 /// A view that has state is built again only for a key with this many shares. So a sample's noise builds none.
@@ -114,12 +116,13 @@ where
     Some(Respread { view: id, state_version, key, skews: new.skews, index_candidates: new.index_candidates })
 }
 
-/// The short hashes of the keys that a truncation spreads, by a sample of its keys. It has few keys, and stores few rows of each.
+/// The short hashes of the keys that a truncation spreads, by a sample of its keys. It drops most rows of any key, so it takes
+/// two shares to make it skewed, and one to make a key hot.
 pub(super) fn of_truncation(Sample { rows, .. }: &Sample, workers: usize) -> Vec<Partition> {
-    let (mut counts, shares) = (BTreeMap::<_, usize>::new(), workers.max(MIN_SHARES));
+    let mut counts = BTreeMap::<_, usize>::new();
     spread::key_hashes(rows).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
-    let is_skewed = counts.values().any(|count| count * shares > rows.len());
-    let is_hot = |count: &usize| is_skewed && count * shares * PARTS_PER_SHARE > rows.len();
+    let is_skewed = counts.values().any(|count| count * MIN_SHARES.max(workers / 2) > rows.len());
+    let is_hot = |count: &usize| is_skewed && count * ROWS_PER_TRUNCATED_HOT_ROW.max(workers) > rows.len();
     counts.into_iter().filter(|(_, count)| is_hot(count)).map(|(hash, _)| hash).collect()
 }
 
@@ -228,10 +231,10 @@ mod tests {
 
     #[test]
     fn the_more_workers_there_are_the_more_keys_of_a_truncation_are_hot() {
-        let keys = [(0, 140), (1, 60), (2, 10)].into_iter().chain((3..398).map(|key| (key, 2)));
+        let keys = [(0, 140), (1, 60), (2, 20)].into_iter().chain((3..198).map(|key| (key, 4)));
         let keys = Int32Array::from_iter_values(keys.flat_map(|(key, rows)| vec![key; rows]));
         let rows = Changes { weights: vec![1; keys.len()].into(), columns: vec![Arc::new(keys)] };
         let sample = Sample { rows, relation_rows: 1_000_000, is_beyond_memory: false };
-        assert_eq!([1, 7, 24, 120].map(|workers| of_truncation(&sample, workers).len()), [0, 0, 2, 3]);
+        assert_eq!([1, 8, 24, 120].map(|workers| of_truncation(&sample, workers).len()), [0, 0, 2, 3]);
     }
 }
