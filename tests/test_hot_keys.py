@@ -14,12 +14,17 @@ FIRST = "SELECT key, id FROM (SELECT *, row_number() OVER (PARTITION BY key ORDE
 
 
 def create_tables(cluster, key_type="int"):
-    cluster.sql(f"CREATE TABLE t (id int PRIMARY KEY, key {key_type}, n int)", f"CREATE TABLE keys (key {key_type} PRIMARY KEY, n int)")
+    cluster.sql(
+        f"CREATE TABLE t (id int PRIMARY KEY, key {key_type}, n int)",
+        f"CREATE TABLE keys (key {key_type} PRIMARY KEY, n int)",
+    )
     cluster.sql(f"INSERT INTO keys SELECT g::{key_type}, g % 7 FROM generate_series(0, 99) g")
 
 
 def load(cluster, key_type="int"):
-    cluster.sql(f"INSERT INTO t SELECT g, (CASE WHEN g % 8 > 0 THEN 0 ELSE g % 101 END)::{key_type}, g / 3 FROM generate_series(1, {ROWS}) g")
+    cluster.sql(
+        f"INSERT INTO t SELECT g, (CASE WHEN g % 8 > 0 THEN 0 ELSE g % 101 END)::{key_type}, g / 3 FROM generate_series(1, {ROWS}) g"
+    )
 
 
 def create(cluster, views):
@@ -51,7 +56,12 @@ def test_views_of_a_hot_key_are_spread_and_exact(launch):
     cluster.sql("DELETE FROM t WHERE id % 200 = 0")
     create(cluster, VIEWS)
     assert [name for name in VIEWS if is_spread(cluster, name)] == ["extremes", "best", "joined"]
-    assert_exact(cluster, VIEWS, f"DELETE FROM t WHERE id <= 40 OR id > {ROWS - 40}", "UPDATE t SET key = 5 WHERE id BETWEEN 41 AND 60")
+    assert_exact(
+        cluster,
+        VIEWS,
+        f"DELETE FROM t WHERE id <= 40 OR id > {ROWS - 40}",
+        "UPDATE t SET key = 5 WHERE id BETWEEN 41 AND 60",
+    )
 
 
 def test_every_kind_of_join_on_a_hot_key_is_exact_as_its_match_comes_and_goes(launch):
@@ -67,7 +77,11 @@ def test_every_kind_of_join_on_a_hot_key_is_exact_as_its_match_comes_and_goes(la
     }
     create(cluster, views)
     assert all(is_spread(cluster, name) for name in ["padded", "matched", "unmatched"])
-    changes = ["DELETE FROM keys WHERE key = '0'", "INSERT INTO keys VALUES ('0', 3)", "ALTER TABLE t ADD COLUMN later int DEFAULT 4"]
+    changes = [
+        "DELETE FROM keys WHERE key = '0'",
+        "INSERT INTO keys VALUES ('0', 3)",
+        "ALTER TABLE t ADD COLUMN later int DEFAULT 4",
+    ]
     assert_exact(cluster, views, *changes, "DELETE FROM t WHERE id < 5000")
 
 
@@ -83,10 +97,22 @@ def test_views_share_a_salted_index_in_which_reads_find_every_row(launch):
 
     assert f"look up 1 key in {shared}" in plan_of(cluster, "SELECT id FROM t WHERE key = 7")
     assert shared in plan_of(cluster, "SELECT id FROM t WHERE key = 0")
-    for test in ["{} = 0", "{} = 7", "{} IN (0, 7)", "{} IN (7, 8)", "{} = 0 AND id < 900", "{} = 7 AND id < 9000", "{} <= 1"]:
+    for test in [
+        "{} = 0",
+        "{} = 7",
+        "{} IN (0, 7)",
+        "{} IN (7, 8)",
+        "{} = 0 AND id < 900",
+        "{} = 7 AND id < 9000",
+        "{} <= 1",
+    ]:
         for query in ["SELECT count(*), sum(id) FROM t WHERE {}", "SELECT id FROM t WHERE {} ORDER BY id DESC LIMIT 5"]:
-            assert cluster.sql(query.format(test.format("key"))) == cluster.sql(query.format(test.format("key + 0"))), test
-    assert "estimated" in "".join(line for [line] in cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {FIRST.format(4)}"))
+            assert cluster.sql(query.format(test.format("key"))) == cluster.sql(query.format(test.format("key + 0"))), (
+                test
+            )
+    assert "estimated" in "".join(
+        line for [line] in cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {FIRST.format(4)}")
+    )
     assert_exact(cluster, views, "ALTER TABLE t ADD COLUMN later int", "DELETE FROM t WHERE id < 100")
 
 
@@ -103,7 +129,11 @@ def test_views_are_built_again_once_for_a_key_that_turns_hot(launch):
 
 
 def test_the_private_salted_copies_of_format_30_go_on(launch):
-    views = {"earliest": FIRST.format(3), "least": "SELECT key, min(id), count(*) FROM t WHERE n > 5 GROUP BY key", "joined": VIEWS["joined"]}
+    views = {
+        "earliest": FIRST.format(3),
+        "least": "SELECT key, min(id), count(*) FROM t WHERE n > 5 GROUP BY key",
+        "joined": VIEWS["joined"],
+    }
     with release_of_format_30():
         cluster = launch(workers=2, threads=2)
         create_tables(cluster)

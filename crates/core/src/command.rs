@@ -139,7 +139,7 @@ pub enum Command {
     /// Builds a failed view again, with the failed views that it reads. Any other is skipped.
     Refresh(RelationId),
     /// Builds a ready view again with other hot keys, unless it has changed or is being built again already.
-    Respread(Box<crate::skew::Respread>),
+    Respread(Box<crate::respread::Respread>),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
     /// Sets or resets the option `security_barrier` of the plain view with this name.

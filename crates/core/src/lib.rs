@@ -22,6 +22,7 @@ pub mod login;
 pub mod memory;
 pub mod ones;
 pub mod plan;
+pub mod respread;
 mod revocation;
 pub mod rights;
 pub mod seed;

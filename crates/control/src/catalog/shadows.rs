@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewState};
-use seamline_core::skew::Respread;
+use seamline_core::respread::Respread;
 use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
 
 /// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.

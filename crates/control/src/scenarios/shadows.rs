@@ -1,5 +1,6 @@
 use seamline_core::catalog::Cause;
-use seamline_core::skew::{Deal, Reader, Respread, Salting, Site, Skew};
+use seamline_core::respread::Respread;
+use seamline_core::skew::{Deal, Reader, Salting, Site, Skew};
 use seamline_core::{Error, Outgrown};
 
 use super::views::backfilling;

@@ -10,7 +10,8 @@ use futures::future::join_all;
 use seamline_core::catalog::View;
 use seamline_core::cluster::Sample;
 use seamline_core::index::Index;
-use seamline_core::skew::{Deal, Reader, Respread, Salting, Skew};
+use seamline_core::respread::Respread;
+use seamline_core::skew::{Deal, Reader, Salting, Skew};
 use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Changes, Partition, RelationId};
 

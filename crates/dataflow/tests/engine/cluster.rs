@@ -194,7 +194,7 @@ impl Cluster {
     }
 
     /// What a view would now be built again with, likewise.
-    pub async fn respread(&self, view: RelationId, workers: usize) -> Option<skew::Respread> {
+    pub async fn respread(&self, view: RelationId, workers: usize) -> Option<respread::Respread> {
         let sample = |relation, columns| self.sample(relation, columns);
         seamline_dataflow::find_later_hot_keys(&self.catalog, view, (&self.network.hosts[0], workers), sample).await
     }
