@@ -105,7 +105,8 @@ impl Lookups {
 
 impl<'a> Route<'a> {
     fn best(paths: &'a [AccessPath], commit: &Commit, lookup: &Lookup) -> Option<Self> {
-        let mut routes = paths.iter().filter_map(|path| Self::new(path, commit, lookup)).peekable();
+        let mut routes =
+            paths.iter().filter(|path| !path.has_copies).filter_map(|path| Self::new(path, commit, lookup)).peekable();
         let by_own_key = routes.next_if(|it| it.path.columns.is_none() && matches!(it.target, Target::Keys { .. }));
         by_own_key.or_else(|| routes.max_by_key(Self::narrowness))
     }
@@ -130,9 +131,12 @@ impl<'a> Route<'a> {
 
     /// Is greater for one that is likely to look at fewer rows.
     fn narrowness(&self) -> (bool, usize, bool) {
+        // A salt narrows nothing.
+        let key_len = self.path.layout.key().len();
+        let told = |columns: usize| columns - usize::from(self.path.salting.is_some() && columns >= key_len);
         match &self.target {
-            Target::Keys { .. } => (true, self.path.layout.key().len(), false),
-            Target::Range(span, limit) => (span.partitions.len() == 1, span.columns, limit.is_some()),
+            Target::Keys { .. } => (true, told(key_len), false),
+            Target::Range(span, limit) => (span.partitions.len() == 1, told(span.columns), limit.is_some()),
         }
     }
 }
