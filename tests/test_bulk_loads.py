@@ -84,7 +84,7 @@ VALUES = [
 ]
 
 
-@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "zstd", "lz4"])
+@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "zstd", "lz4", "brotli"])
 def test_parquets_types_are_read_by_name(cluster, folder, compression):
     columns = {f"C{n}": pa.array([value, None], type) for n, (_, type, value, _) in enumerate(VALUES)}
     path = write(folder / "a.parquet", {"extra": [{"x": 1}] * 2} | columns | {"id": [1, 2]}, compression=compression)
@@ -179,7 +179,7 @@ def test_a_bad_file_is_named_and_changes_nothing(cluster, folder):
         ("parquet", {"id": [3, None], "note": ["a", "b"]}, "23502", 'row 2: null value in column "id"'),
         ("parquet", {"id": [NOON], "note": ["a"]}, "42804", "column id"),
         ("parquet", {"id": [3], "note": [{"a": 1}]}, "42804", "column note: the file has a struct"),
-        ("parquet", {"id": [3]}, "42703", "column note"),
+        ("parquet", {"note": ["a"]}, "42703", "column id"),
         ("parquet", {"Id": [3], "ID": [4], "note": ["a"]}, "42701", "column id"),
         ("parquet", good[:-1], "22P04", "it is not a Parquet file"),
         ("parquet", b"", "22P04", "it is not a Parquet file"),

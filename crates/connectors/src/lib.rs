@@ -30,6 +30,7 @@ use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 
+pub use self::kafka::json;
 use self::options::Options;
 pub use self::options::{Altered, Defined};
 pub use self::ownership::awaits_detaching;

@@ -264,6 +264,12 @@ pub fn unpacked_bytes(values: &ArrayRef) -> usize {
             let elements = values.as_list::<i32>().values();
             unpacked_bytes(elements).max(elements.len().saturating_mul(size_of::<u32>()))
         }
+        // As JSON, each value of a struct repeats the names of its fields.
+        DataType::Struct(fields) => {
+            let names = fields.iter().map(|it| it.name().len() + size_of::<u64>()).sum::<usize>();
+            values.as_struct().columns().iter().map(unpacked_bytes).sum::<usize>() + values.len().saturating_mul(names)
+        }
+        DataType::Map(..) => unpacked_bytes(&(Arc::new(values.as_map().entries().clone()) as ArrayRef)),
         DataType::Dictionary(..) if !values.as_any_dictionary().values().is_empty() => {
             let strings = values.as_any_dictionary().values().as_string::<i32>();
             values.as_any_dictionary().normalized_keys().into_iter().map(|key| strings.value(key).len()).sum()

@@ -49,4 +49,5 @@ mod tombstones;
 mod upgrade;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
+pub use self::format::json;
 pub use self::session::run;

@@ -1,4 +1,4 @@
-//! Cuts `COPY`'s three formats into records and fields, without yet asking what a field means.
+//! Cuts PostgreSQL's three formats into records and fields, without yet asking what a field means.
 
 use std::ops::Range;
 
@@ -23,6 +23,10 @@ pub struct Fields {
     bytes: Vec<u8>,
     /// `None` is NULL.
     ranges: Vec<Option<Range<usize>>>,
+    /// The indices of the NULLs that stand for members which a line of JSON lacks.
+    pub absent: Vec<usize>,
+    /// The number of each record's line.
+    pub lines: Vec<usize>,
 }
 
 impl Fields {
@@ -32,6 +36,20 @@ impl Fields {
 
     pub fn get(&self, index: usize) -> Option<&[u8]> {
         self.ranges[index].clone().map(|range| &self.bytes[range])
+    }
+
+    pub fn add_nulls(&mut self, count: usize) {
+        self.ranges.resize(self.ranges.len() + count, None);
+    }
+
+    pub fn set(&mut self, index: usize, text: Option<&str>) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(text.unwrap_or_default().as_bytes());
+        self.ranges[index] = text.map(|_| start..self.bytes.len());
+    }
+
+    pub fn truncate(&mut self, len: usize) {
+        self.ranges.truncate(len);
     }
 
     fn end_field(&mut self, start: usize, is_null: bool) {
@@ -97,6 +115,22 @@ pub fn next(
         at = end + 1;
     }
     Ok(Next::Record(len))
+}
+
+/// The same for JSON Lines, but it adds no fields.
+pub fn next_line(input: &[u8], is_last: bool) -> Next {
+    match memchr::memchr(b'\n', input).map(|end| end + 1).or((is_last && !input.is_empty()).then_some(input.len())) {
+        Some(len) if input[..len].trim_ascii_end() == END_MARKER => Next::End,
+        Some(len) => Next::Record(len),
+        None => Next::Partial,
+    }
+}
+
+/// How many fields the first record has, up to one more than `most`, if all of it is there. The format must be text or CSV.
+pub fn first_width(style: &CopyStyle, most: usize, input: &[u8], is_last: bool) -> Result<Option<usize>> {
+    let mut fields = Fields::default();
+    let next = next(style, &mut None, most, input, is_last, &mut fields)?;
+    Ok((!matches!(next, Next::Partial)).then_some(fields.len()))
 }
 
 /// The first newline that is neither quoted nor escaped.

@@ -1,40 +1,104 @@
 //! What a Parquet file says of a column beyond the type that it is read as. UUIDs and durations come as bare bytes and ticks.
 
+use std::slice;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringViewArray};
-use arrow::datatypes::{DataType, Int64Type, TimeUnit};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StringViewArray, StructArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::file::metadata::FileMetaData;
+use parquet::schema::types::TypePtr;
+use seamline_core::{Result, SqlState};
 use seamline_sql::Type;
 
-/// What decodes a column's values further than the library has.
-pub type Decode = fn(&ArrayRef) -> ArrayRef;
+use super::int96::{self, Decode};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
-/// The type that the values in a file's column with this `index` had in Arrow, if its writer has recorded that.
-pub fn written_type(file: &FileMetaData, index: usize) -> Option<DataType> {
-    let notes = file.key_value_metadata().filter(|all| all.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY))?;
-    let schema = parquet_to_arrow_schema(file.schema_descr(), Some(notes)).ok()?;
-    let mut given = schema.field(index).data_type();
-    while let DataType::List(element) | DataType::LargeList(element) = given {
-        given = element.data_type();
+/// What decodes the values of a file's column further than the library has: one for each of its leaves, in their order.
+pub struct Decoders(Vec<Option<Decode>>);
+
+impl Decoders {
+    /// For the column with this `index`, which goes into this type.
+    pub fn new(file: &FileMetaData, index: usize, ty: Type) -> Result<Self> {
+        let schema = file.schema_descr();
+        if has_variant(&schema.root_schema().get_fields()[index]) {
+            return Err(SqlState::NOT_SUPPORTED.error("Parquet's VARIANT is not supported; write it as JSON text"));
+        }
+        let is_printed = match ty.element().unwrap_or(ty) {
+            Type::Text | Type::Varchar(_) | Type::Character(_) => true,
+            Type::Json | Type::Jsonb => schema.root_schema().get_fields()[index].is_group(),
+            _ => false,
+        };
+        let leaves = (0..schema.num_columns()).filter(|&leaf| schema.get_column_root_idx(leaf) == index);
+        let decoder = |(place, leaf): (usize, usize)| {
+            let (leaf, written) = (schema.column(leaf), || written_type(file, index, place));
+            match leaf.physical_type() {
+                PhysicalType::INT96 => Some(int96::decoder(written())),
+                _ if !is_printed => None,
+                PhysicalType::INT64 => duration_printer(written()?),
+                _ => (matches!(leaf.logical_type_ref(), Some(LogicalType::Uuid)) && leaf.type_length() == 16)
+                    .then_some(uuids as Decode),
+            }
+        };
+        Ok(Self(leaves.enumerate().map(decoder).collect()))
     }
-    Some(given.clone())
+
+    pub fn apply(&self, values: &ArrayRef) -> ArrayRef {
+        if self.0.iter().all(Option::is_none) { values.clone() } else { decoded(values, &mut self.0.iter()) }
+    }
 }
 
-/// What prints the values in a file's column with this `index`, if they are of such a type.
-pub fn printer(file: &FileMetaData, index: usize) -> Option<Decode> {
-    let schema = file.schema_descr();
-    let leaf = schema.column((0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == index)?);
-    if matches!(leaf.logical_type_ref(), Some(LogicalType::Uuid)) && leaf.type_length() == 16 {
-        return Some(uuids);
-    } else if leaf.physical_type() != PhysicalType::INT64 {
-        return None;
+fn has_variant(field: &TypePtr) -> bool {
+    matches!(field.get_basic_info().logical_type_ref(), Some(LogicalType::Variant(_)))
+        || field.is_group() && field.get_fields().iter().any(has_variant)
+}
+
+/// Some `values`, whose leaves take the next `decoders`.
+fn decoded(values: &ArrayRef, decoders: &mut slice::Iter<Option<Decode>>) -> ArrayRef {
+    let retyped =
+        |field: &FieldRef, to: &dyn Array| Arc::new(Field::clone(field).with_data_type(to.data_type().clone()));
+    let mut structs = |structs: &StructArray| {
+        let columns = Vec::from_iter(structs.columns().iter().map(|column| decoded(column, decoders)));
+        let fields = structs.fields().iter().zip(&columns).map(|(field, column)| retyped(field, column)).collect();
+        StructArray::new(fields, columns, structs.nulls().cloned())
+    };
+    match values.data_type() {
+        DataType::Struct(_) => Arc::new(structs(values.as_struct())),
+        DataType::Map(..) => {
+            let (field, offsets, entries, nulls, is_sorted) = values.as_map().clone().into_parts();
+            let entries = structs(&entries);
+            Arc::new(MapArray::new(retyped(&field, &entries), offsets, entries, nulls, is_sorted))
+        }
+        DataType::List(_) => {
+            let (field, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+            let elements = decoded(&elements, decoders);
+            Arc::new(ListArray::new(retyped(&field, &elements), offsets, elements, nulls))
+        }
+        _ => decoders.next().copied().flatten().map_or_else(|| values.clone(), |decode| decode(values)),
     }
-    match written_type(file, index)? {
+}
+
+/// The type that the leaf at this `place` of a file's column with this `index` had in Arrow, if its writer has recorded that.
+fn written_type(file: &FileMetaData, index: usize, place: usize) -> Option<DataType> {
+    let notes = file.key_value_metadata().filter(|all| all.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY))?;
+    let schema = parquet_to_arrow_schema(file.schema_descr(), Some(notes)).ok()?;
+    leaf_types(schema.field(index).data_type()).into_iter().nth(place).cloned()
+}
+
+fn leaf_types(given: &DataType) -> Vec<&DataType> {
+    use DataType::*;
+    match given {
+        List(part) | LargeList(part) | FixedSizeList(part, _) | Map(part, _) => leaf_types(part.data_type()),
+        Struct(fields) => fields.iter().flat_map(|field| leaf_types(field.data_type())).collect(),
+        leaf => vec![leaf],
+    }
+}
+
+/// What prints the values that were `written` as this type, if that is a duration.
+fn duration_printer(written: DataType) -> Option<Decode> {
+    match written {
         DataType::Duration(TimeUnit::Second) => Some(durations::<NANOS_PER_SECOND>),
         DataType::Duration(TimeUnit::Millisecond) => Some(durations::<1_000_000>),
         DataType::Duration(TimeUnit::Microsecond) => Some(durations::<1000>),

@@ -8,9 +8,12 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicr
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Lists, Type, Zone};
 
+use super::nested::to_json;
+
 const TYPE_MISMATCH: SqlState = SqlState::new("42804");
 
 /// Text goes into any type, and comes from any but bytes. Otherwise numbers stay numbers, and times stay times.
+/// Nested values go into `json` and `jsonb`.
 pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
     use DataType::*;
     let given = values.data_type();
@@ -28,6 +31,9 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
             let rows = ranges.enumerate().map(|(row, range)| lists.is_valid(row).then_some(range)).collect();
             return Lists { values: convert(&lists.values().slice(first, last - first), element, zone)?, rows }
                 .join(ty);
+        }
+        List(_) | Struct(_) | Map(..) if matches!(ty, Type::Json | Type::Jsonb) => {
+            return to_json(values, ty, in_own_type);
         }
         Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
         Time32(_) | Time64(TimeUnit::Microsecond) if ty == Type::Time || is_text => (Type::Time, values.clone()),
@@ -52,7 +58,11 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
         }
         Timestamp(unit, None) if takes_times => (Type::Timestamp, microseconds(values, *unit)?),
         Timestamp(unit, Some(_)) if takes_times => (Type::TimestampTz, microseconds(values, *unit)?),
-        _ => return Err(TYPE_MISMATCH.error(format!("the file has {}, which can't be read as {ty}", name_of(given)))),
+        _ => {
+            let advice = if given.is_nested() { "; declare the column as jsonb" } else { "" };
+            let given = name_of(given);
+            return Err(TYPE_MISMATCH.error(format!("the file has {given}, which can't be read as {ty}{advice}")));
+        }
     };
     let values = own.accept(&values)?;
     if own == ty {
@@ -71,6 +81,25 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
         Some(start..whole.map_or(text.len(), |(whole, _)| start + whole.len()))
     }));
     ty.parse_in(zone, ranges.into_iter().map(|range| Some(&text[range?]))).map_err(|(_, error)| error)
+}
+
+/// Values that aren't nested, in the SQL type that is nearest to theirs. Instants are in UTC, whatever the session's zone.
+fn in_own_type(values: &ArrayRef) -> Result<(Type, ArrayRef)> {
+    use DataType::*;
+    let ty = match values.data_type() {
+        Boolean => Type::Boolean,
+        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::Numeric,
+        given if given.is_integer() => Type::BigInt,
+        Float16 | Float32 => Type::Real,
+        Float64 => Type::Double,
+        Date32 => Type::Date,
+        Time32(_) | Time64(_) => Type::Time,
+        Timestamp(_, None) => Type::Timestamp,
+        Timestamp(_, Some(_)) => Type::TimestampTz,
+        BinaryView | FixedSizeBinary(_) => Type::Bytea,
+        _ => Type::Text,
+    };
+    Ok((ty, convert(values, ty, Zone::UTC)?))
 }
 
 /// Whether a float may be an integer of 64 bits, all of whose digits count.

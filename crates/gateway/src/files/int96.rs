@@ -10,19 +10,14 @@ use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
-use super::annotated::Decode;
+/// What decodes values further than the library has.
+pub type Decode = fn(&ArrayRef) -> ArrayRef;
 
 const BYTES: i32 = 12;
 const JULIAN_DAY_OF_1970: i128 = 2_440_588;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
 
-/// The indices of a file's columns that have such timestamps.
-pub fn columns(schema: &SchemaDescriptor) -> Vec<usize> {
-    let leaves = (0..schema.num_columns()).filter(|&leaf| schema.column(leaf).physical_type() == PhysicalType::INT96);
-    leaves.map(|leaf| schema.get_column_root_idx(leaf)).collect()
-}
-
-/// The same footer, by which they are strings of bytes. Those are encoded alike.
+/// The same footer, by which such timestamps are strings of bytes. Those are encoded alike.
 pub fn as_bytes(footer: ParquetMetaData) -> ParquetMetaData {
     let file = footer.file_metadata();
     let schema = Arc::new(SchemaDescriptor::new(retyped(&file.schema_descr().root_schema_ptr())));

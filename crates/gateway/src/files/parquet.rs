@@ -1,37 +1,34 @@
-//! A piece of a Parquet file. Its columns are found by name.
+//! A piece of a Parquet file. Its columns are found by name. One that it lacks has its folder's value, or else its default.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, new_empty_array};
-use arrow::compute::take;
-use arrow::datatypes::{Field, Schema};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array, new_null_array};
+use arrow::compute::{take, take_record_batch};
+use arrow::datatypes::Schema;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
-use percent_encoding::percent_decode_str;
 use seamline_core::{Error, Result, SqlState, memory};
 use seamline_sql::{Claim, FileOptions, Target, Type, Zone};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::annotated::{Decode, printer, written_type};
+use super::annotated::Decoders;
 use super::convert::convert;
 use super::external::OpenFile;
-use super::int96;
 use super::markers::check_footer;
 use super::pages::Pages;
-use crate::copy::malformed;
+use super::{forms, int96};
+use crate::copy::{Findings, Partitions, is_skippable, malformed};
 use crate::value::unpacked_bytes;
 
 /// The footer's length, and the magic number.
 const TAIL_BYTES: u64 = 8;
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_ROWS: usize = 8192;
-/// What Hive writes for NULL in a folder's name.
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// The row groups that a worker decodes share a quarter of its memory, in so many parts.
 const MEMORY_PARTS: usize = 1024;
@@ -43,7 +40,10 @@ pub struct ParquetReader {
     target: Target,
     zone: Zone,
     /// For each of the target's columns.
-    sources: Vec<(Source, Type)>,
+    sources: Vec<(Option<Source>, Type)>,
+    partitions: Partitions,
+    skips_bad_rows: bool,
+    pub findings: Findings,
     /// The file's columns that are read, in its order.
     projection: Vec<usize>,
     groups: Range<usize>,
@@ -54,11 +54,10 @@ pub struct ParquetReader {
     rows_before: u64,
 }
 
-enum Source {
-    /// A column of the file, and what decodes its values further than the library has.
-    Column(usize, Option<Decode>),
-    /// The one value that a folder named `column=value` gives.
-    Partition(ArrayRef),
+/// A column of the file.
+struct Source {
+    index: usize,
+    decoders: Decoders,
 }
 
 /// The row group that is being decoded.
@@ -75,21 +74,48 @@ impl ParquetReader {
         if !options.are_plain {
             check_footer(&file.file.url, &original)?;
         }
+        let (partitions, mut findings) = (Partitions::of(&file.file.url, &target, zone), Findings::default());
         let mut sources = Vec::new();
-        for (&column, ty) in target.columns.iter().zip(target.types()) {
-            let name = &target.relation.columns[column].name;
-            let source = source(metadata.schema(), &original, &file.file.url, name, ty, zone);
-            sources.push((source.map_err(|error| at(format!("column {name}"), error))?, ty));
+        for (place, ty) in target.types().into_iter().enumerate() {
+            let column = &target.relation.columns[target.columns[place]];
+            let located = |error| at(format!("column {}", column.name), error);
+            let source = source(metadata.schema(), &original, &column.name, ty, zone).map_err(located)?;
+            if source.is_none()
+                && partitions.or_default(&target, place, 1).map_err(located)?.is_none()
+                && column.not_null
+            {
+                let reason = "the file has no such column; to leave it out, list the others after the table's name";
+                return Err(located(SqlState::UNDEFINED_COLUMN.error(reason)));
+            }
+            findings.note_column(place, source.is_some() || partitions.has(place));
+            sources.push((source, ty));
         }
-        let is_read =
-            |&index: &usize| sources.iter().any(|it| matches!(it.0, Source::Column(read, _) if read == index));
+        if sources.iter().all(|it| it.0.is_none()) && !(0..sources.len()).all(|place| partitions.has(place)) {
+            return Err(SqlState::UNDEFINED_COLUMN.error("the file has none of the columns"));
+        }
+        let is_read = |&index: &usize| sources.iter().flat_map(|it| &it.0).any(|it| it.index == index);
         let projection = (0..metadata.schema().fields().len()).filter(is_read).collect();
         let all = metadata.metadata().row_groups();
         let group_at = |place| (u128::from(place) * all.len() as u128 / u128::from(file.file.bytes)) as usize;
         let groups = group_at(bytes.start)..group_at(bytes.end);
         let rows_before = all[..groups.start].iter().map(|group| group.num_rows() as u64).fold(0, u64::wrapping_add);
         let (file, group, decoded) = (Arc::new(file), None, Vec::new());
-        Ok(Self { file, metadata, target, zone, sources, projection, groups, group, decoded, rows_before })
+        let skips_bad_rows = options.skips_bad_rows;
+        Ok(Self {
+            file,
+            metadata,
+            target,
+            zone,
+            sources,
+            partitions,
+            skips_bad_rows,
+            findings,
+            projection,
+            groups,
+            group,
+            decoded,
+            rows_before,
+        })
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -133,8 +159,9 @@ impl ParquetReader {
         let memory = Handle::current().block_on(MEMORY.acquire_many(parts as u32)).expect("it is never closed");
 
         let row_bytes = chunks.iter().map(|it| (it.uncompressed_size() / group.num_rows()) as usize);
-        let row_bytes =
-            row_bytes.fold(self.target.left_out_bytes() + size_of::<u64>() * self.sources.len(), usize::saturating_add);
+        let lacking = (0..self.sources.len()).filter(|&place| self.sources[place].0.is_none());
+        let added_bytes = self.target.left_out_bytes() + self.partitions.row_bytes(&self.target, lacking);
+        let row_bytes = row_bytes.fold(added_bytes + size_of::<u64>() * self.sources.len(), usize::saturating_add);
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), self.metadata.clone());
         let builder = builder.with_row_groups(vec![index]).with_projection(mask);
         let batches = builder
@@ -144,38 +171,54 @@ impl ParquetReader {
         Ok(Some(Group { batches, pages, rows_left: group.num_rows(), _memory: memory }))
     }
 
-    /// The next rows, as the table stores them.
-    fn converted(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let row_at = |row: usize| format!("row {}", self.rows_before + row as u64 + 1);
-        let column = |((source, ty), &column): (&(Source, Type), &usize)| {
-            let values = match source {
-                Source::Partition(value) => {
-                    return Ok(take(value, &UInt32Array::from(vec![0; batch.num_rows()]), None)?);
-                }
-                Source::Column(index, decode) => {
-                    &decoded(*decode, batch.column(self.projection.partition_point(|other| other < index)))
-                }
-            };
-            convert(values, *ty, self.zone).map_err(|error| {
-                let fault = |row| Some((row, convert(&alone(values, row).ok()?, *ty, self.zone).err()?));
-                let (row, error) = (0..values.len()).find_map(fault).unwrap_or((0, error));
-                at(format!("{}, column {}", row_at(row), self.target.relation.columns[column].name), error)
-            })
+    /// The next rows, as the table stores them, but for those that are skipped.
+    fn converted(&mut self, all: &RecordBatch) -> Result<RecordBatch> {
+        let (mut batch, mut kept) = (all.clone(), Vec::from_iter(0..all.num_rows() as u32));
+        let row_at = |kept: &[u32], row: usize| {
+            format!("row {}", self.rows_before + u64::from(kept.get(row).copied().unwrap_or_default()) + 1)
         };
-        let columns = self.sources.iter().zip(&self.target.columns).map(column).collect::<Result<_>>()?;
-        let put = self.target.put(columns, Vec::new()).map_err(|(row, error)| at(row_at(row), error))?;
-        self.rows_before += batch.num_rows() as u64;
+        let columns = loop {
+            let columns = (0..self.sources.len()).map(|place| self.column(&batch, place).map_err(|it| (place, it)));
+            let (place, error) = match columns.collect() {
+                Ok(columns) => break columns,
+                Err(fault) => fault,
+            };
+            let mut faults = (0..batch.num_rows()).filter_map(|row| Some((row, self.fault(&batch, place, row)?)));
+            let (first, error, is_of_row) = faults.next().map_or((0, error, false), |(row, it)| (row, it, true));
+            let name = &self.target.relation.columns[self.target.columns[place]].name;
+            let error = at(format!("{}, column {name}", row_at(&kept, first)), error);
+            if !(self.skips_bad_rows && is_of_row && is_skippable(&error)) {
+                return Err(error);
+            }
+            let bad = Vec::from_iter([first].into_iter().chain(faults.filter(|it| is_skippable(&it.1)).map(|it| it.0)));
+            self.findings.skip(bad.len(), || error.message);
+            kept = (0..kept.len()).filter(|row| bad.binary_search(row).is_err()).map(|row| kept[row]).collect();
+            batch = take_record_batch(all, &UInt32Array::from(kept.clone()))?;
+        };
+        let put = self.target.put(columns, Vec::new()).map_err(|(row, error)| at(row_at(&kept, row), error))?;
+        self.rows_before += all.num_rows() as u64;
         Ok(put.rows)
     }
-}
 
-/// Some `values`, or the elements of some lists, after any `decode`.
-fn decoded(decode: Option<Decode>, values: &ArrayRef) -> ArrayRef {
-    let Some(function) = decode else { return values.clone() };
-    let Some(lists) = values.as_list_opt::<i32>() else { return function(values) };
-    let (_, offsets, elements, nulls) = lists.clone().into_parts();
-    let elements = decoded(decode, &elements);
-    Arc::new(ListArray::new(Field::new_list_field(elements.data_type().clone(), true).into(), offsets, elements, nulls))
+    /// The target's column at this `place`, for these rows.
+    fn column(&self, batch: &RecordBatch, place: usize) -> Result<ArrayRef> {
+        let (source, ty) = &self.sources[place];
+        let Some(source) = source else {
+            let values = self.partitions.or_default(&self.target, place, batch.num_rows())?;
+            return Ok(values.unwrap_or_else(|| new_null_array(&ty.data_type(), batch.num_rows())));
+        };
+        convert(&source.decoders.apply(self.values(batch, source)), *ty, self.zone)
+    }
+
+    /// What is wrong with one row's value for the column at this `place`.
+    fn fault(&self, batch: &RecordBatch, place: usize, row: usize) -> Option<Error> {
+        let (Some(source), ty) = &self.sources[place] else { return None };
+        convert(&source.decoders.apply(&alone(self.values(batch, source), row).ok()?), *ty, self.zone).err()
+    }
+
+    fn values<'b>(&self, batch: &'b RecordBatch, source: &Source) -> &'b ArrayRef {
+        batch.column(self.projection.partition_point(|&other| other < source.index))
+    }
 }
 
 /// One value. A slice of a list would keep the elements of all.
@@ -189,7 +232,13 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
     let length = match file.read(end..file.file.bytes)?[..] {
         [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
         [.., b'P', b'A', b'R', b'E'] => return Err(SqlState::NOT_SUPPORTED.error("encrypted Parquet is not supported")),
-        _ => return Err(malformed("it is not a Parquet file, or its end is missing")),
+        _ => {
+            let head = file.read(0..file.file.bytes.min(forms::HEAD_BYTES))?;
+            if !head.starts_with(forms::PARQUET) {
+                forms::check(&head, b'\t')?;
+            }
+            return Err(malformed("it is not a Parquet file, or its end is missing"));
+        }
     };
     let start = end.checked_sub(length.into()).ok_or_else(|| unreadable("its footer is longer than the file"))?;
     if length as usize > Claim::max_bytes() / 4 {
@@ -211,8 +260,8 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
     Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, original))
 }
 
-/// Where the file at `url` has a column. A name in another case counts if it is the only such.
-fn source(schema: &Schema, file: &FileMetaData, url: &str, name: &str, ty: Type, zone: Zone) -> Result<Source> {
+/// Where a file has a column, if it does. A name in another case counts if it is the only such.
+fn source(schema: &Schema, file: &FileMetaData, name: &str, ty: Type, zone: Zone) -> Result<Option<Source>> {
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
     };
@@ -220,29 +269,11 @@ fn source(schema: &Schema, file: &FileMetaData, url: &str, name: &str, ty: Type,
     match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
         // A wrong type shows without any rows.
         (&[index], _) | ([], &[index]) => {
-            let decode = match ty.element().unwrap_or(ty) {
-                _ if int96::columns(file.schema_descr()).contains(&index) => {
-                    Some(int96::decoder(written_type(file, index)))
-                }
-                Type::Text | Type::Varchar(_) | Type::Character(_) => printer(file, index),
-                _ => None,
-            };
-            convert(&decoded(decode, &new_empty_array(schema.field(index).data_type())), ty, zone)?;
-            Ok(Source::Column(index, decode))
+            let decoders = Decoders::new(file, index, ty)?;
+            convert(&decoders.apply(&new_empty_array(schema.field(index).data_type())), ty, zone)?;
+            Ok(Some(Source { index, decoders }))
         }
-        ([], []) => {
-            let mut folders = url.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-            let (_, value) = folders
-                .find(|(column, _)| is_alike(column) || is_alike(&percent_decode_str(column).decode_utf8_lossy()))
-                .ok_or_else(|| {
-                    SqlState::UNDEFINED_COLUMN
-                        .error("the file has no such column; to leave it out, list the others after the table's name")
-                })?;
-            let value = percent_decode_str(value).decode_utf8().map_err(malformed)?;
-            ty.parse_in(zone, [Some(&*value).filter(|it| *it != NULL_PARTITION)])
-                .map(Source::Partition)
-                .map_err(|it| it.1)
-        }
+        ([], []) => Ok(None),
         _ => Err(SqlState::DUPLICATE_COLUMN.error("the file has several such columns")),
     }
 }

@@ -1,10 +1,12 @@
 //! From pieces of files to rows, in their order.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
 use seamline_core::{Result, batches};
 use seamline_sql::{CopyFormat, CopyIn, CopyStyle, FileOptions, Target, Zone};
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,7 @@ use super::external::{External, File};
 use super::parquet::ParquetReader;
 use super::split::Piece;
 use super::text::{TextReader, is_compressed};
-use crate::copy::malformed;
+use crate::copy::{Findings, malformed};
 use crate::guard::compute;
 
 /// How a statement's files are read.
@@ -30,9 +32,14 @@ pub struct Plan {
 impl Plan {
     /// Whether a file can be read in pieces.
     pub fn can_cut(&self, file: &File) -> bool {
-        self.style
-            .as_ref()
-            .is_none_or(|it| it.format == CopyFormat::Csv && it.escape == it.quote && !is_compressed(file))
+        let has_lines =
+            |it: &CopyStyle| matches!(it.format, CopyFormat::Csv | CopyFormat::Json) && it.escape == it.quote;
+        self.style.as_ref().is_none_or(|it| has_lines(it) && !is_compressed(file))
+    }
+
+    /// See [`Findings::conclude`].
+    pub fn conclude(&self, findings: Findings) -> Result<Vec<String>> {
+        findings.conclude(&self.target, self.style.is_some())
     }
 }
 
@@ -42,6 +49,8 @@ pub struct Reader {
     /// The last is being read.
     pieces: Vec<Piece>,
     decoder: Option<Decoder>,
+    /// Those of the pieces that have been read to their ends.
+    pub findings: Arc<Mutex<Findings>>,
 }
 
 enum Decoder {
@@ -52,7 +61,7 @@ enum Decoder {
 impl Reader {
     pub fn new(external: External, plan: Plan, mut pieces: Vec<Piece>) -> Self {
         pieces.reverse();
-        Self { external, plan, pieces, decoder: None }
+        Self { external, plan, pieces, decoder: None, findings: Arc::default() }
     }
 
     /// All the rows, with all of the table's columns, in batches of about so many `bytes`.
@@ -77,7 +86,14 @@ impl Reader {
                     bytes += batches::charge(&rows, 0);
                     parts.extend((rows.num_rows() > 0).then_some(rows));
                 }
-                Ok(None) => (self.decoder, _) = (None, self.pieces.pop()),
+                Ok(None) => {
+                    let findings = match self.decoder.take().expect("it has just ended") {
+                        Decoder::Parquet(reader) => reader.findings,
+                        Decoder::Text(reader) => reader.into_findings(),
+                    };
+                    self.findings.lock().extend(findings.in_file(url));
+                    self.pieces.pop();
+                }
                 Err(error) if error.message.contains(url) => return Err(error),
                 Err(error) => return Err(error.state.error(format!("\"{url}\": {}", error.message))),
             }
@@ -93,7 +109,7 @@ impl Reader {
             let (file, zone) = (self.external.open(&piece.file)?, Zone::of_session(&zone)?);
             self.decoder = Some(match style {
                 None => Decoder::Parquet(ParquetReader::new(file, piece.bytes.clone(), target, options, zone)?.into()),
-                Some(style) => Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, zone).into()),
+                Some(style) => Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, zone)?.into()),
             });
         }
         match self.decoder.as_mut().expect("just opened") {

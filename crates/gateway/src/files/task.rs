@@ -27,7 +27,7 @@ const MAX_WRITE_BYTES: usize = 16 << 20;
 pub enum Task {
     /// Answered with the [`Survey`] of a piece of CSV with this quote.
     Survey(Piece, u8),
-    /// Writes the rows of some pieces to a staging table, in any order. Answered with their number.
+    /// Writes the rows of some pieces to a staging table, in any order. Answered with their number, and the reader's findings.
     Load(Box<Plan>, Vec<Piece>, RelationId),
 }
 
@@ -64,13 +64,14 @@ impl Files {
             Task::Load(plan, pieces, staging) => {
                 let cluster =
                     self.cluster.upgrade().ok_or_else(|| SqlState::UNAVAILABLE.error("the worker is leaving"))?;
-                let batches = Reader::new(external, *plan, pieces).batches(self.write_bytes);
+                let reader = Reader::new(external, *plan, pieces);
+                let (findings, batches) = (reader.findings.clone(), reader.batches(self.write_bytes));
                 let writes = batches.map_ok(|rows| cluster.write(Write::Put(Put::new(staging, rows))));
                 let (mut writes, mut count) = (writes.try_buffer_unordered(WRITES_AT_ONCE), 0);
                 while let Some(rows) = writes.try_next().await? {
                     count += rows;
                 }
-                encoded(&count)
+                encoded(&(count, &*findings.lock()))
             }
         }
     }

@@ -1,23 +1,89 @@
-//! A piece of a file in one of PostgreSQL's formats, perhaps compressed.
+//! A piece of a file in one of PostgreSQL's formats or in JSON Lines, perhaps compressed.
 
 use std::io::{self, BufReader, Read};
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use flate2::bufread::MultiGzDecoder;
 use seamline_core::{Error, Result};
-use seamline_sql::{Claim, CopyIn, Zone};
+use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, Zone};
 
 use super::external::{File, OpenFile};
+use super::forms;
 use super::split::Piece;
-use crate::copy::{BadData, Loader, malformed};
+use crate::copy::{BYTE_ORDER_MARK, BadData, Findings, Loader, Partitions, SIGNATURE, first_width, malformed};
 
 const READ_BYTES: usize = 2 << 20;
 /// The text that is converted at once, and the size at which its rows are passed on.
 const BATCH_BYTES: usize = 256 << 10;
 
+enum Compression {
+    Gzip,
+    Zstd,
+}
+
+fn compression(file: &File) -> Option<Compression> {
+    match &*file.url.rsplit_once('.')?.1.to_ascii_lowercase() {
+        "gz" | "gzip" => Some(Compression::Gzip),
+        "zst" | "zstd" => Some(Compression::Zstd),
+        _ => None,
+    }
+}
+
 pub fn is_compressed(file: &File) -> bool {
-    file.url.to_ascii_lowercase().ends_with(".gz")
+    compression(file).is_some()
+}
+
+/// The text in some `bytes` of a file, which are fetched `at_once` at a time.
+fn open(file: &Arc<OpenFile>, bytes: Range<u64>, at_once: usize) -> Result<Box<dyn Read + Send>> {
+    let bytes = BufReader::with_capacity(at_once, Unread { file: file.clone(), bytes });
+    Ok(match compression(&file.file) {
+        None => Box::new(bytes),
+        Some(Compression::Gzip) => Box::new(MultiGzDecoder::new(bytes)),
+        Some(Compression::Zstd) => {
+            let mut decoder = zstd::Decoder::with_buffer(bytes).map_err(unreadable)?;
+            decoder.window_log_max(Claim::max_bytes().ilog2().min(31)).map_err(unreadable)?;
+            Box::new(decoder)
+        }
+    })
+}
+
+/// Appends up to so many `bytes`, and says whether the input has ended.
+fn read(input: &mut dyn Read, bytes: usize, text: &mut Vec<u8>) -> Result<bool> {
+    Ok(input.take(bytes as u64).read_to_end(text).map_err(unreadable)? < bytes)
+}
+
+fn unreadable(error: io::Error) -> Error {
+    error.downcast().unwrap_or_else(malformed)
+}
+
+/// Fails if a file's `head` shows that it is not in this style.
+fn check_form(head: &[u8], style: &CopyStyle) -> Result<()> {
+    let text = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head).trim_ascii_start();
+    match style.format {
+        CopyFormat::Binary if head.starts_with(SIGNATURE) => Ok(()),
+        CopyFormat::Json if text.starts_with(b"[") => Err(malformed(
+            "it is a JSON array, and FORMAT json reads one object on each line, as jq -c '.[]' writes them",
+        )),
+        _ => forms::check(head, style.delimiter),
+    }
+}
+
+/// Whether a file leaves out the columns that its `partitions` give, as its first record shows. That is added to its `head`.
+fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, partitions: &Partitions) -> Result<bool> {
+    let (all, mut has_all) = (copy.target.columns.len(), false);
+    let others = (0..all).filter(|&place| !partitions.has(place)).count();
+    if others == all || matches!(copy.style.format, CopyFormat::Binary | CopyFormat::Json) {
+        return Ok(copy.style.format == CopyFormat::Json);
+    }
+    loop {
+        match first_width(&copy.style, all, head, has_all) {
+            Ok(None) if !has_all && head.len() < Claim::max_bytes() => has_all = read(input, head.len().max(1), head)?,
+            // The loader reports any error, with its line.
+            width => return Ok(width == Ok(Some(others))),
+        }
+    }
 }
 
 pub struct TextReader {
@@ -30,18 +96,27 @@ pub struct TextReader {
 }
 
 impl TextReader {
-    pub fn new(file: OpenFile, piece: &Piece, copy: CopyIn, zone: Zone) -> Self {
-        let bytes = BufReader::with_capacity(READ_BYTES, Unread { file, bytes: piece.bytes.clone() });
-        let input: Box<dyn Read + Send> =
-            if is_compressed(&piece.file) { Box::new(MultiGzDecoder::new(bytes)) } else { Box::new(bytes) };
-        let ends_file = piece.bytes.end == piece.file.bytes;
-        Self {
-            input,
-            ends_file,
-            loader: Loader::new(copy, zone).for_file(piece.lines_before),
+    pub fn new(file: OpenFile, piece: &Piece, copy: CopyIn, zone: Zone) -> Result<Self> {
+        let (file, is_first, mut head) = (Arc::new(file), piece.bytes.start == 0, Vec::new());
+        let mut input = open(&file, piece.bytes.clone(), READ_BYTES)?;
+        let mut beginning = (!is_first).then(|| open(&file, 0..piece.file.bytes, BATCH_BYTES)).transpose()?;
+        let beginning = beginning.as_mut().unwrap_or(&mut input);
+        read(beginning, forms::HEAD_BYTES as usize, &mut head)?;
+        check_form(&head, &copy.style)?;
+        let partitions = Partitions::of(&piece.file.url, &copy.target, zone);
+        let is_partitioned = lacks_partitions(beginning, &mut head, &copy, &partitions)?;
+        let loader = Loader::new(copy, zone).for_file(piece.lines_before);
+        Ok(Self {
+            input: if is_first { Box::new(io::Cursor::new(head).chain(input)) } else { input },
+            ends_file: piece.bytes.end == piece.file.bytes,
+            loader: if is_partitioned { loader.with_partitions(partitions) } else { loader },
             has_records: false,
             has_all: false,
-        }
+        })
+    }
+
+    pub fn into_findings(self) -> Findings {
+        self.loader.findings
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -51,8 +126,7 @@ impl TextReader {
         let mut text = Vec::with_capacity(BATCH_BYTES);
         while !self.has_records && !self.has_all {
             text.clear();
-            let read = self.input.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut text);
-            self.has_all = read.map_err(|error| error.downcast().unwrap_or_else(malformed))? == 0;
+            self.has_all = read(&mut self.input, BATCH_BYTES, &mut text)?;
             self.has_records = self.loader.push(&text);
             if self.loader.bytes() > Claim::max_bytes() {
                 return Err(located(self.loader.too_long()));
@@ -71,7 +145,7 @@ fn located(BadData { error, place, .. }: BadData) -> Error {
 }
 
 struct Unread {
-    file: OpenFile,
+    file: Arc<OpenFile>,
     bytes: Range<u64>,
 }
 

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::load::{Load, interrupted, part_bytes};
 use super::{Interrupt, Session};
+use crate::copy::Findings;
 use crate::files::{File, Piece, Plan, Reader, Split, Task, list_plain_files};
 
 /// How often a load starts over after a recovery has dropped its staging table.
@@ -38,7 +39,10 @@ impl Session {
         let mut load = self.begin_load(&plan.target).await?;
         if !plan.target.needs_serials() {
             let staging = load.stagings[0].0.id;
-            load.rows = read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
+            let findings;
+            (load.rows, findings) =
+                read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
+            plan.conclude(findings)?.into_iter().for_each(|notice| self.notice(notice));
             if plan.target.key().is_empty() {
                 return Ok(load);
             }
@@ -56,18 +60,28 @@ impl Session {
             ));
         }
         let pieces = files.iter().cloned().map(Piece::whole).collect();
-        let mut batches = Reader::new(self.files.external.clone(), plan.clone(), pieces).batches(part_bytes());
+        let reader = Reader::new(self.files.external.clone(), plan.clone(), pieces);
+        let (findings, mut batches) = (reader.findings.clone(), reader.batches(part_bytes()));
         let mut next = batches.try_next().await?;
         while let Some(rows) = next {
             let put = Put { binding: plan.target.binding.clone(), ..Put::new(plan.target.table, rows) };
             (next, ()) = tokio::try_join!(batches.try_next(), self.add_to_load(&mut load, put))?;
+        }
+        if plan.target.needs_serials() {
+            let findings = std::mem::take(&mut *findings.lock());
+            plan.conclude(findings)?.into_iter().for_each(|notice| self.notice(notice));
         }
         Ok(load)
     }
 }
 
 /// Has all workers write the files' rows to a staging table, and returns their number.
-async fn read_side_by_side(cluster: &dyn Cluster, plan: &Plan, files: &[File], staging: RelationId) -> Result<u64> {
+async fn read_side_by_side(
+    cluster: &dyn Cluster,
+    plan: &Plan,
+    files: &[File],
+    staging: RelationId,
+) -> Result<(u64, Findings)> {
     let (nodes, (_, threads)) = (cluster.status().await?.nodes, cluster.snapshot().await?.workers_and_threads());
     let workers = || nodes.iter().filter(|node| node.partitions > 0).map(|node| node.addresses.peer.clone());
     let readers = Vec::from_iter((0..threads).flat_map(|_| workers()));
@@ -85,7 +99,11 @@ async fn read_side_by_side(cluster: &dyn Cluster, plan: &Plan, files: &[File], s
     }
     let tasks =
         split.group(pieces).into_iter().map(|pieces| Task::Load(plan.clone().into(), pieces, staging)).collect();
-    Ok(share_out::<u64>(cluster, &readers, tasks).await?.into_iter().sum())
+    let (counts, findings): (Vec<u64>, Vec<_>) =
+        share_out::<(u64, Findings)>(cluster, &readers, tasks).await?.into_iter().unzip();
+    let mut all = Findings::default();
+    findings.into_iter().for_each(|it| all.extend(it));
+    Ok((counts.into_iter().sum(), all))
 }
 
 /// Gives each reader one task after another. Returns the answers in the order of the tasks.

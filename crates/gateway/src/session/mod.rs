@@ -823,7 +823,7 @@ impl Session {
         result
     }
 
-    fn notice(&self, message: String) {
+    pub(crate) fn notice(&self, message: String) {
         if self.settings.wants_notices() {
             self.recounts.set_end(None);
             let _ = self.notices.send(Notice { severity: "NOTICE", content: SUCCESS.error(message) });

@@ -332,6 +332,7 @@ impl<'a> Binder<'a> {
             Syntax::Copy { table, columns, path: Some(path), options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let (style, options) = copy::style_of_files(path, options, &target)?;
+                self.add_fallbacks(&mut target);
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
                 Statement::CopyFiles(CopyFiles { target, path: path.clone(), style, options })
@@ -339,6 +340,7 @@ impl<'a> Binder<'a> {
             Syntax::Copy { table, columns, path: None, options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let style = copy::style(options, copy::Copied::Into(&target))?;
+                self.add_fallbacks(&mut target);
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })

@@ -36,6 +36,8 @@ pub struct Target {
     pub binding: Binding,
     /// The values of those other columns that are not to be NULL.
     pub(crate) defaults: Vec<(usize, Scalar)>,
+    /// The defaults of `columns`, for data that may lack some of them. One that can't be used here fails only such data.
+    pub(crate) fallbacks: Vec<(usize, Result<Scalar>)>,
     /// Whether a NULL that is given for a serial column stands for `DEFAULT`, as in an `INSERT`. That of a `COPY` or a stream is an error.
     pub(crate) null_means_default: bool,
     /// Whether the added columns that are left out get their missing values, as its puts are applied.
@@ -65,7 +67,8 @@ impl Target {
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
         let (columns, binding) = (relation.visible(), Binding::default());
-        Self { table, columns, relation, binding, defaults: Vec::new(), null_means_default: false, lacks_added: false }
+        let (defaults, fallbacks) = Default::default();
+        Self { table, columns, relation, binding, defaults, fallbacks, null_means_default: false, lacks_added: false }
     }
 
     /// The same table, for a stream that lacks some of the columns that were added to it. Its puts lack them too.
@@ -90,6 +93,12 @@ impl Target {
     /// Whether the column at this index, if it is left out, is left for the epoch to fill in.
     fn lacks(&self, index: usize) -> bool {
         self.lacks_added && self.relation.was_added(index) && !self.relation.columns[index].name.is_empty()
+    }
+
+    /// So many values of the default of the column at this `place` in `columns`, if it has one and is not serial.
+    pub fn fallback(&self, place: usize, rows: usize) -> Result<Option<ArrayRef>> {
+        let found = self.fallbacks.iter().find(|it| it.0 == self.columns[place]);
+        found.map(|(_, default)| default.as_ref().map_err(Error::clone)?.evaluate(&[], rows)).transpose()
     }
 
     /// Whether the writer leaves out a serial column.
@@ -289,6 +298,8 @@ pub struct CopyFiles {
 pub struct FileOptions {
     /// `PLAIN_FILES`: whether all rows of a Parquet file are live, even if a table format's writer has made it.
     pub are_plain: bool,
+    /// See [`CopyStyle::skips_bad_rows`].
+    pub skips_bad_rows: bool,
 }
 
 /// `COPY ... FROM STDIN`.
@@ -325,6 +336,8 @@ pub struct CopyStyle {
     pub force_not_null: Vec<usize>,
     /// Those whose values are always written in quotes.
     pub force_quote: Vec<usize>,
+    /// `ON_ERROR ignore`: whether a row is left out if one of its values is not of its column's type.
+    pub skips_bad_rows: bool,
 }
 
 /// The encodings that `COPY` reads.
@@ -340,7 +353,7 @@ pub enum CopyEncoding {
     Win1252,
 }
 
-/// PostgreSQL's formats for `COPY`.
+/// PostgreSQL's formats for `COPY`, and JSON Lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyFormat {
     /// Tabs and backslashes.
@@ -349,4 +362,6 @@ pub enum CopyFormat {
     Csv,
     /// Lengths and bytes.
     Binary,
+    /// An object on each line, whose members go by their names.
+    Json,
 }

@@ -44,6 +44,8 @@ impl Connection<'_> {
                 max_bytes = part_bytes();
             }
         }
+        let notices = std::mem::take(&mut loader.findings).conclude(&target, true)?;
+        notices.into_iter().for_each(|notice| self.session.notice(notice));
         let put = compute(move || loader.take()).await?;
         let rows = if let Some(mut load) = load {
             interrupt.guard(self.session.add_to_load(&mut load, put)).await?;

@@ -48,19 +48,33 @@ fn encoding(name: &str) -> Result<CopyEncoding> {
     })
 }
 
-fn is_parquet(path: &str, options: &[(String, Option<String>)]) -> Result<bool> {
-    let is_parquet = match options.iter().find(|(name, _)| name == "format") {
-        Some((_, format)) => format.as_deref() == Some("parquet"),
-        None => path.ends_with(".parquet"),
-    };
-    refuse([(is_parquet && options.iter().any(|(name, _)| name != "format"), "an option of COPY in Parquet")])?;
+/// Fails if it is, and has options other than the `allowed` ones.
+fn is_parquet(path: &str, options: &[(String, Option<String>)], allowed: &[&str]) -> Result<bool> {
+    let is_parquet = option(options, "format").map_or(path.ends_with(".parquet"), |format| format == "parquet");
+    let has_others = options.iter().any(|(name, _)| !allowed.contains(&&**name));
+    refuse([(is_parquet && has_others, "an option of COPY in Parquet")])?;
     Ok(is_parquet)
+}
+
+fn option<'a>(options: &'a [(String, Option<String>)], name: &str) -> Option<&'a str> {
+    options.iter().find(|option| option.0 == name).map(|option| option.1.as_deref().unwrap_or("true"))
+}
+
+fn skips_bad_rows(options: &[(String, Option<String>)]) -> Result<bool> {
+    match &*option(options, "on_error").unwrap_or("stop").to_ascii_lowercase() {
+        "stop" => Ok(false),
+        "ignore" => Ok(true),
+        other => Err(SqlState::INVALID_ARGUMENT.error(format!("COPY ON_ERROR \"{other}\" not recognized"))),
+    }
 }
 
 pub fn export(rows: Statement, path: &str, options: &[(String, Option<String>)]) -> Result<Statement> {
     let Statement::Query(query) = &rows else { return Err(unsupported("COPY of SUBSCRIBE to a file")) };
     refuse([
-        (!is_parquet(path, options)?, "COPY to a file in a format other than parquet (psql's \\copy takes a file)"),
+        (
+            !is_parquet(path, options, &["format"])?,
+            "COPY to a file in a format other than parquet (psql's \\copy takes a file)",
+        ),
         (query.fields().is_empty(), "Parquet without columns"),
     ])?;
     let mut names = std::collections::BTreeSet::new();
@@ -79,11 +93,10 @@ pub fn style_of_files(
     target: &Target,
 ) -> Result<(Option<CopyStyle>, FileOptions)> {
     check_distinct(options)?;
-    let (plain, options): (Vec<_>, Vec<_>) = options.iter().cloned().partition(|(name, _)| name == "plain_files");
-    let are_plain = plain.first().map_or(Ok(false), |(_, value)| boolean(value.as_deref().unwrap_or("true")))?;
-    let style = (!is_parquet(path, &options)?).then(|| style(&options, Copied::Into(target))).transpose()?;
-    refuse([(are_plain && style.is_some(), "PLAIN_FILES outside Parquet")])?;
-    Ok((style, FileOptions { are_plain }))
+    let is_parquet = is_parquet(path, options, &["format", "on_error", "plain_files"])?;
+    let style = (!is_parquet).then(|| style(options, Copied::Into(target))).transpose()?;
+    let are_plain = option(options, "plain_files").map_or(Ok(false), boolean)?;
+    Ok((style, FileOptions { are_plain, skips_bad_rows: skips_bad_rows(options)? }))
 }
 
 fn check_distinct(options: &[(String, Option<String>)]) -> Result<()> {
@@ -103,12 +116,12 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
     for (name, _) in options {
         match name.as_str() {
             "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
-            "encoding" | "force_null" | "force_not_null" | "force_quote" => {}
+            "encoding" | "force_null" | "force_not_null" | "force_quote" | "on_error" => {}
+            "plain_files" => return Err(unsupported("PLAIN_FILES outside Parquet")),
             _ => return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
         }
     }
-    let option =
-        |name: &str| options.iter().find(|option| option.0 == name).map(|option| option.1.as_deref().unwrap_or("true"));
+    let option = |name: &str| option(options, name);
     let byte = |name: &str, default: u8| match option(name).map(str::as_bytes) {
         None => Ok(default),
         Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
@@ -118,6 +131,10 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
         "text" => CopyFormat::Text,
         "csv" => CopyFormat::Csv,
         "binary" => CopyFormat::Binary,
+        "json" => CopyFormat::Json,
+        "delta" | "iceberg" | "avro" | "orc" => {
+            return Err(unsupported(format!("COPY in the format {}", option("format").unwrap_or_default())));
+        }
         "parquet" => {
             return Err(SqlState::NOT_SUPPORTED.error("Parquet can only be copied from a path, with --external"));
         }
@@ -140,6 +157,11 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
             format == CopyFormat::Binary && option("delimiter").or(option("null")).or(option("header")).is_some(),
             "an option of binary COPY",
         ),
+        (
+            format == CopyFormat::Json && option("delimiter").or(option("null")).or(option("header")).is_some(),
+            "DELIMITER, NULL or HEADER in JSON",
+        ),
+        (format == CopyFormat::Json && is_out, "COPY TO in JSON"),
         (matches_header && is_out, "HEADER MATCH in COPY TO"),
         (
             encoding != CopyEncoding::Utf8 && (is_out || format == CopyFormat::Binary),
@@ -147,7 +169,15 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
         ),
     ])?;
     let header = option("header").filter(|_| !matches_header).map_or(Ok(matches_header), boolean)?;
-    let (delimiter, quote) = (byte("delimiter", if is_csv { b',' } else { b'\t' })?, byte("quote", b'"')?);
+    let skips_bad_rows = skips_bad_rows(options)?;
+    if is_out && option("on_error").is_some() {
+        return Err(invalid("COPY ON_ERROR cannot be used with COPY TO".into()));
+    } else if skips_bad_rows && format == CopyFormat::Binary {
+        return Err(SqlState::SYNTAX_ERROR.error("only ON_ERROR STOP is allowed in BINARY mode"));
+    }
+    let delimiter = byte("delimiter", if is_csv { b',' } else { b'\t' })?;
+    // Nothing quotes a newline in JSON Lines, and they have no zero byte.
+    let quote = byte("quote", if format == CopyFormat::Json { 0 } else { b'"' })?;
     if if is_csv { delimiter == quote } else { b"\\.".contains(&delimiter) || delimiter.is_ascii_alphanumeric() } {
         return Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))));
     }
@@ -164,5 +194,6 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
         force_null: forced("force_null")?,
         force_not_null: forced("force_not_null")?,
         force_quote: forced("force_quote")?,
+        skips_bad_rows,
     })
 }

@@ -171,6 +171,15 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// Gives a target the defaults of the columns that it lists.
+    pub(in crate::bind) fn add_fallbacks(&mut self, target: &mut Target) {
+        for (index, column) in target.columns.iter().map(|&index| (index, &target.relation.columns[index])) {
+            if column.default.is_some() && !column.is_serial() {
+                target.fallbacks.push((index, self.default(column)));
+            }
+        }
+    }
+
     /// Brings a row of the table into scope, under its own name or an `alias`.
     fn row(&mut self, target: &Target, alias: Option<String>) -> Vec<Var> {
         let (schema, name) = split(&target.relation.name);

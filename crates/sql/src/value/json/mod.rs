@@ -81,6 +81,7 @@ pub fn quote(text: &str) -> String {
     out
 }
 
+/// Appends a string, as JSON.
 pub fn push_quoted(mut text: &str, out: &mut String) {
     out.push('"');
     while let Some(at) = text.bytes().position(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
