@@ -133,7 +133,7 @@ def test_a_column_that_no_file_has_is_an_error(loads, serial):
     loads.write("files/2.parquet", {"id": [2], "fee": [1]})
     loads.write("stray.parquet", {"other": [1]})
     loads.sql(f"CREATE TABLE t (id int, fee int, feee int DEFAULT 0, required int NOT NULL DEFAULT 0 {serial})")
-    with refused("42703", 'no file has a column "feee"'):
+    with refused("42703", 'nor any other file has a column "feee"'):
         loads.copy("files", "FORMAT parquet", "t (id, fee, feee)")
     with refused("42703", 'stray.parquet": the file has none of the columns'):
         loads.copy("", "FORMAT parquet", "t (id, fee)")
@@ -241,10 +241,10 @@ def test_a_form_that_is_not_read_is_named(loads):
     for form, content in forms.items():
         loads.write("file", content)
         for format in "csv, HEADER", "json, ON_ERROR ignore", "binary", "parquet":
-            with refused("22P04", form):
+            with refused("22021" if "," in format else "22P04", form):
                 loads.copy("file", f"FORMAT {format}")
     loads.write("file", {"id": [1]})
-    with refused("22P04", "use FORMAT parquet"):
+    with refused("22021", "use FORMAT parquet"):
         loads.copy("file", "FORMAT csv")
     loads.write("file", '[\n{"id": 1},\n{"id": 2}\n]')
     with refused("22P04", "a JSON array"):
@@ -314,7 +314,7 @@ def test_rows_with_bad_values_are_skipped_and_counted(loads, format, extra):
 def test_only_bad_values_are_skipped(loads):
     """As in PostgreSQL 17. An error after a skipped row has its own line."""
     loads.sql("CREATE TABLE t (id int NOT NULL, note text)")
-    for line, sqlstate in (b"2", "22P04"), (b",a", "23502"), (b"2,\xe9", "22021"):
+    for line, sqlstate in (b"2", "22P04"), (b",a", "23502"), (b"2,\xe9", "22021"), (b"2,\xc3\n\xa9,a", "22021"):
         with refused(sqlstate) as failure:
             loads.copy(None, "FORMAT csv, ON_ERROR ignore", data=b"x,a\n1,a\n" + line)
         assert "line 3" in str(failure.value)

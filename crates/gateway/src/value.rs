@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Interval, Lists, Type, Zone, parse_char, print_char};
 
-const BAD_ENCODING: SqlState = SqlState::new("22021");
+pub const BAD_ENCODING: SqlState = SqlState::new("22021");
 const BAD_BINARY: SqlState = SqlState::new("22P03");
 
 const JSONB_VERSION: u8 = 1;

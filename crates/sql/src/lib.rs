@@ -43,6 +43,6 @@ pub use statement::write::{
 pub use statement::{Statement, Subscription};
 pub use statistics::Statistics;
 pub use value::array::quote as push_array_element;
-pub use value::json::push_quoted as push_json_string;
+pub use value::json::jsonb_of_nested;
 pub use value::zone::Zone;
 pub use value::{Element, Foreign, Interval, Lists, Object, Type, key as comparison_key, parse_char, print_char};

@@ -14,6 +14,8 @@ pub struct Findings {
     /// In data whose columns go by name: the places in the target of those that some of it has, and of those that some lacks.
     present: BTreeSet<usize>,
     absent: BTreeSet<usize>,
+    /// The first file that they are of.
+    file: Option<String>,
 }
 
 /// Whether `ON_ERROR ignore` applies to an error in a value. A limit or a constraint still ends the `COPY`.
@@ -33,13 +35,14 @@ impl Findings {
 
     /// The same, with the name of their file.
     pub fn in_file(self, url: &str) -> Self {
-        Self { first_skipped: self.first_skipped.map(|it| format!("\"{url}\": {it}")), ..self }
+        Self { first_skipped: self.first_skipped.map(|it| format!("\"{url}\": {it}")), file: Some(url.into()), ..self }
     }
 
     /// Adds those of later data.
     pub fn extend(&mut self, later: Self) {
         self.skipped += later.skipped;
         self.first_skipped = self.first_skipped.take().or(later.first_skipped);
+        self.file = self.file.take().or(later.file);
         self.present.extend(later.present);
         self.absent.extend(later.absent);
     }
@@ -50,7 +53,10 @@ impl Findings {
         let name = |&place: &usize| format!("\"{}\"", target.relation.columns[target.columns[place]].name);
         let names = Vec::from_iter(self.absent.difference(&self.present).map(name)).join(" or ");
         if !names.is_empty() && (!is_sparse || self.present.is_empty()) {
-            let what = if is_sparse { "no line has a member" } else { "no file has a column" };
+            let what = match self.file.filter(|_| !is_sparse) {
+                Some(file) => format!("neither \"{file}\" nor any other file has a column"),
+                None => "no line has a member".into(),
+            };
             return Err(SqlState::UNDEFINED_COLUMN
                 .error(format!("{what} {names}; to leave one out, list the others after the table's name")));
         }

@@ -65,6 +65,8 @@ impl Members {
         });
         if let Err(reason) = read {
             fields.truncate(first);
+            // The parser knows only this line.
+            let reason = reason.replace("at line 1 column", "at byte");
             return Err(malformed(format!("{reason}; each line must have one whole object")));
         }
         let absent = self.matches.iter().enumerate().filter(|(_, how)| **how == Match::None);

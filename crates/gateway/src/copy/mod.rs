@@ -300,13 +300,21 @@ impl Loader {
     /// An array for each field of some `records`; or else the first fault of each that has any.
     fn arrays(&self, fields: &Fields, records: &[usize]) -> Result<Vec<ArrayRef>, Vec<Fault>> {
         let (types, mut arrays, mut faults) = (self.copy.target.types(), Vec::new(), Vec::new());
+        // Checking all the text at once is far quicker than checking each value.
+        let format = format_of(&self.copy.style);
+        let all = (format == Format::Text).then(|| value::text(fields.bytes()).ok()).flatten();
         for (field, &place) in self.places.iter().enumerate() {
-            let values = Vec::from_iter(records.iter().map(|record| fields.get(record * self.places.len() + field)));
-            match value::read(types[place], format_of(&self.copy.style), self.zone, &values) {
+            let index = |record: &usize| record * self.places.len() + field;
+            let values = records.iter().map(|record| fields.get(index(record)));
+            let array = match all.and_then(|all| fields.texts(all, records.iter().map(index))) {
+                Some(texts) => types[place].parse_in(self.zone, texts),
+                None => value::read(types[place], format, self.zone, &Vec::from_iter(values)),
+            };
+            match array {
                 Ok(array) => arrays.push(array),
                 Err((row, _))
                     if self.copy.style.encoding == CopyEncoding::Win1252
-                        && values[row].is_some_and(|it| it.contains(&encoding::UNDEFINED)) =>
+                        && fields.get(index(&records[row])).is_some_and(|it| it.contains(&encoding::UNDEFINED)) =>
                 {
                     let error = UNTRANSLATABLE.error("a byte in encoding \"WIN1252\" is no character");
                     faults.push(Fault { record: records[row], place, error });

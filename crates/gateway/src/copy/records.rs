@@ -38,6 +38,16 @@ impl Fields {
         self.ranges[index].clone().map(|range| &self.bytes[range])
     }
 
+    /// The bytes of all fields, one after another.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Some fields, given [`Self::bytes`] as text. None if one ends within a character.
+    pub fn texts<'a>(&self, all: &'a str, indices: impl Iterator<Item = usize>) -> Option<Vec<Option<&'a str>>> {
+        indices.map(|index| self.ranges[index].clone().map_or(Some(None), |range| all.get(range).map(Some))).collect()
+    }
+
     pub fn add_nulls(&mut self, count: usize) {
         self.ranges.resize(self.ranges.len() + count, None);
     }

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Lists, Type, Zone};
-
-use super::nested::to_json;
+use seamline_sql::{Lists, Type, Zone, jsonb_of_nested};
 
 const TYPE_MISMATCH: SqlState = SqlState::new("42804");
 
@@ -32,8 +30,12 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
             return Lists { values: convert(&lists.values().slice(first, last - first), element, zone)?, rows }
                 .join(ty);
         }
-        List(_) | Struct(_) | Map(..) if matches!(ty, Type::Json | Type::Jsonb) => {
-            return to_json(values, ty, in_own_type);
+        List(_) | Struct(_) | Map(..) if ty == Type::Jsonb => return jsonb_of_nested(values, in_own_type),
+        List(_) | Struct(_) | Map(..) if ty == Type::Json => {
+            let documents = jsonb_of_nested(values, in_own_type)?;
+            return Ok(Arc::new(StringArray::from_iter(
+                (0..values.len()).map(|row| Type::Jsonb.to_text(&documents, row)),
+            )));
         }
         Utf8View if !is_text => return ty.parse_in(zone, values.as_string_view()).map_err(|(_, error)| error),
         Time32(_) | Time64(TimeUnit::Microsecond) if ty == Type::Time || is_text => (Type::Time, values.clone()),
@@ -88,7 +90,11 @@ fn in_own_type(values: &ArrayRef) -> Result<(Type, ArrayRef)> {
     use DataType::*;
     let ty = match values.data_type() {
         Boolean => Type::Boolean,
-        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::Numeric,
+        UInt64 => Type::Decimal { precision: 20, scale: 0, declared: true },
+        &(Decimal32(precision, scale @ 0..)
+        | Decimal64(precision, scale @ 0..)
+        | Decimal128(precision, scale @ 0..)) => Type::Decimal { precision, scale: scale as u8, declared: true },
+        Decimal256(..) => Type::Numeric,
         given if given.is_integer() => Type::BigInt,
         Float16 | Float32 => Type::Real,
         Float64 => Type::Double,

@@ -11,7 +11,6 @@ mod forms;
 mod int96;
 mod lakehouse;
 mod markers;
-mod nested;
 mod new_file;
 mod no_overwrite;
 mod pages;

@@ -13,6 +13,7 @@ use super::external::{File, OpenFile};
 use super::forms;
 use super::split::Piece;
 use crate::copy::{BYTE_ORDER_MARK, BadData, Findings, Loader, Partitions, SIGNATURE, first_width, malformed};
+use crate::value::BAD_ENCODING;
 
 const READ_BYTES: usize = 2 << 20;
 /// The text that is converted at once, and the size at which its rows are passed on.
@@ -66,7 +67,8 @@ fn check_form(head: &[u8], style: &CopyStyle) -> Result<()> {
         CopyFormat::Json if text.starts_with(b"[") => Err(malformed(
             "it is a JSON array, and FORMAT json reads one object on each line, as jq -c '.[]' writes them",
         )),
-        _ => forms::check(head, style.delimiter),
+        CopyFormat::Binary => forms::check(head, style.delimiter),
+        _ => forms::check(head, style.delimiter).map_err(|error| BAD_ENCODING.error(error.message)),
     }
 }
 

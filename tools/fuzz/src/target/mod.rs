@@ -14,7 +14,7 @@ pub enum Target {
     Postgres,
     /// Its start and SCRAM, on a cluster with users
     Login,
-    /// COPY in text, CSV and binary
+    /// COPY in text, CSV, binary and JSON
     Copy,
     /// Flight's DoPut, with Arrow's IPC format
     Flight,

@@ -73,7 +73,8 @@ pub fn parse_timestamp(ty: Type, text: &str) -> Result<i64> {
 
 /// The same, in this zone unless the text names another.
 pub fn parse_timestamp_in(zone: Zone, ty: Type, text: &str) -> Result<i64> {
-    Fields::read(text, zone).and_then(|fields| fields.resolve(ty)).map_err(|problem| problem.error(ty, text))
+    let fields = Fields::read_iso(text, zone).map_or_else(|| Fields::read(text, zone), Ok);
+    fields.and_then(|fields| fields.resolve(ty)).map_err(|problem| problem.error(ty, text))
 }
 
 /// Reads a time of day. A date before it and a zone after it are checked, and change nothing.
@@ -104,6 +105,40 @@ struct Fields {
 }
 
 impl Fields {
+    /// What [`Self::read`] gives for the form that nearly all files and messages have, without cutting it into tokens:
+    /// `2024-01-31[ 12:00:00[.123456][Z|+01:00]]`, or with a `T`. None for any other.
+    fn read_iso(text: &str, zone: Zone) -> Option<Self> {
+        let number = |digits: &[u8]| {
+            digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0')))
+        };
+        let (date @ [.., b'-', _, _, b'-', _, _], rest) = text.as_bytes().split_first_chunk::<10>()? else {
+            return None;
+        };
+        let (year, month, day) = (number(&date[..4])?, number(&date[5..7])?, number(&date[8..])?);
+        let fields = Self { given: DATE, year, month, day, zone, ..Self::default() };
+        if rest.is_empty() {
+            return Some(fields);
+        }
+        let (clock @ [b' ' | b'T', _, _, b':', _, _, b':', _, _], _) = rest.split_first_chunk::<9>()? else {
+            return None;
+        };
+        let (hours, minutes, seconds) = (number(&clock[1..3])?, number(&clock[4..6])?, number(&clock[7..])?);
+        let mut rest = Cursor(&text[date.len() + clock.len()..]);
+        let digits = if rest.eat(".") { rest.digits() } else { "0" };
+        (hours < 24 && minutes < 60 && seconds < 60 && (1..=6).contains(&digits.len())).then_some(())?;
+        let fraction = number(digits.as_bytes())? * 10i64.pow(6 - digits.len() as u32);
+        let zone = match rest.0.as_bytes() {
+            [] => zone,
+            b"Z" => Zone::UTC,
+            [b'+' | b'-', b'0'..=b'9', b'0'..=b'9']
+            | [b'+' | b'-', b'0'..=b'9', b'0'..=b'9', b':', b'0'..=b'9', b'0'..=b'9'] => {
+                offset(rest.sign(), rest.0).ok()?
+            }
+            _ => return None,
+        };
+        Some(Self { given: DATE | TIME, hours, micros: minutes * MINUTE + seconds * SECOND, fraction, zone, ..fields })
+    }
+
     fn read(text: &str, zone: Zone) -> Parsed<Self> {
         let (mut fields, mut tokens) = (Self { zone, ..Self::default() }, tokenize(text, is_keyword)?.into_iter());
         while let Some(token) = tokens.next() {
@@ -360,4 +395,32 @@ fn offset(sign: i64, text: &str) -> Parsed<Zone> {
     require((0..16).contains(&hours) && (0..60).contains(&minutes) && (0..60).contains(&seconds), Problem::Offset)?;
     require(rest.0.is_empty(), Problem::Syntax)?;
     Ok(Zone::Fixed(sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shortcut_for_iso_gives_what_the_tokens_give() {
+        let (zone, mut taken) = (Zone::Fixed(3 * HOUR), 0);
+        for whole in
+            ["2024-02-29T23:59:59.000129+05:30", "0001-10-01 00:00:00Z", "2100-12-30 12:00:00.5-15", "0000-01-01"]
+        {
+            // Each prefix, and each text with one character replaced.
+            let prefixes = (0..=whole.len()).map(|end| whole[..end].to_owned());
+            let replace = |at: usize| {
+                "0123469 -+:.TZzé".chars().map(move |it| format!("{}{it}{}", &whole[..at], &whole[at + 1..]))
+            };
+            for text in prefixes.chain((0..whole.len()).flat_map(replace)) {
+                for ty in [Type::Date, Type::Timestamp, Type::TimestampTz] {
+                    let slowly =
+                        Fields::read(&text, zone).and_then(|it| it.resolve(ty)).map_err(|it| it.error(ty, &text));
+                    assert_eq!(parse_timestamp_in(zone, ty, &text), slowly, "{text}");
+                }
+                taken += usize::from(Fields::read_iso(&text, zone).is_some());
+            }
+        }
+        assert!(taken > 300, "{taken}");
+    }
 }

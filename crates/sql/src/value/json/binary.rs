@@ -52,7 +52,7 @@ impl<'a> Parts<'a> {
 
 /// The order of keys. Most differ in their length or early on, which a call of `memcmp` would take longer to find.
 #[inline]
-fn key_order(a: &[u8], b: &[u8]) -> Ordering {
+pub(super) fn key_order(a: &[u8], b: &[u8]) -> Ordering {
     a.len().cmp(&b.len()).then_with(|| a.iter().cmp(b))
 }
 
@@ -210,7 +210,12 @@ pub(super) fn write_object<'a>(members: impl Iterator<Item = (Jsonb<'a>, Jsonb<'
     write_container(Kind::Object, members.iter().map(|it| it.0).chain(members.iter().map(|it| it.1)), out)
 }
 
-fn write_container<'a>(kind: Kind, parts: impl Iterator<Item = Jsonb<'a>> + Clone, out: &mut Vec<u8>) -> Result<()> {
+/// An object's `parts` must be its keys, distinct and in their order, and then its values.
+pub(super) fn write_container<'a>(
+    kind: Kind,
+    parts: impl Iterator<Item = Jsonb<'a>> + Clone,
+    out: &mut Vec<u8>,
+) -> Result<()> {
     let (count, bytes) = parts.clone().fold((0, 0), |(count, bytes), part| (count + 1, bytes + part.0.len()));
     // Each part has a byte at least, so the count fits too.
     let width = [1, 2].into_iter().find(|width| bytes >> (8 * width) == 0).unwrap_or(4);
@@ -221,7 +226,10 @@ fn write_container<'a>(kind: Kind, parts: impl Iterator<Item = Jsonb<'a>> + Clon
         *end += part.0.len();
         Some(*end)
     });
-    [count].into_iter().chain(ends).for_each(|number| out.extend_from_slice(&number.to_le_bytes()[..width]));
+    [count].into_iter().chain(ends).for_each(|number| match width {
+        1 => out.push(number as u8),
+        _ => out.extend_from_slice(&number.to_le_bytes()[..width]),
+    });
     parts.for_each(|part| out.extend_from_slice(part.0));
     Ok(())
 }

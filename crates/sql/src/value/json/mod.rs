@@ -3,6 +3,7 @@
 //! In both, each part of a value is a slice of it that is a value in its own right. So no tree is ever built.
 
 mod binary;
+mod nested;
 mod parse;
 mod text;
 
@@ -12,6 +13,7 @@ use std::fmt::Write;
 use seamline_core::Result;
 
 pub use self::binary::Jsonb;
+pub use self::nested::jsonb_of_nested;
 pub use self::parse::parse_jsonb;
 pub use self::text::Json;
 
@@ -81,7 +83,6 @@ pub fn quote(text: &str) -> String {
     out
 }
 
-/// Appends a string, as JSON.
 pub fn push_quoted(mut text: &str, out: &mut String) {
     out.push('"');
     while let Some(at) = text.bytes().position(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {

@@ -22,8 +22,8 @@ pub(super) fn invalid(why: impl Display) -> Error {
 
 /// The stored form of a JSON text.
 pub fn parse_jsonb(text: &str) -> Result<Vec<u8>> {
-    let out = Vec::with_capacity(text.len());
-    let mut parser = Parser { rest: text, out, starts: Vec::new(), scratch: Vec::new() };
+    let [out, scratch] = [(); 2].map(|()| Vec::with_capacity(text.len()));
+    let mut parser = Parser { rest: text, out, starts: Vec::with_capacity(32), scratch };
     parser.value(0)?;
     if parser.peek().is_some() { Err(parser.unexpected("the end")) } else { Ok(parser.out) }
 }
@@ -39,7 +39,9 @@ struct Parser<'a> {
 
 impl Parser<'_> {
     fn peek(&mut self) -> Option<u8> {
-        self.rest = self.rest.trim_start_matches([' ', '\t', '\n', '\r']);
+        while let Some(b' ' | b'\t' | b'\n' | b'\r') = self.rest.bytes().next() {
+            self.rest = &self.rest[1..];
+        }
         self.rest.bytes().next()
     }
 
@@ -117,7 +119,7 @@ impl Parser<'_> {
 }
 
 /// A number as `numeric` prints it.
-fn number(word: &str) -> Result<Cow<'_, str>> {
+pub(super) fn number(word: &str) -> Result<Cow<'_, str>> {
     let mut rest = Cursor(word);
     let (is_negative, whole) = (rest.eat("-"), rest.digits());
     let is_valid = (whole == "0" || whole.starts_with(|c| c != '0')) && !(rest.eat(".") && rest.digits().is_empty());
