@@ -116,6 +116,19 @@ def test_nested_values_keep_their_rows_across_batches_and_row_groups(loads):
     assert loads.sql("SELECT 1 FROM t WHERE v = 'null'") == []
 
 
+def test_lists_of_structs_that_share_one_large_string_load_within_a_small_memory(launch, tmp_path):
+    """Their 300 MB take a few kilobytes in the file."""
+    loads, count = Loads(launch(workers=1, memory="256MiB", external=tmp_path), tmp_path), 6000
+    notes = pa.DictionaryArray.from_arrays([0] * count, ["x" * 50_000])
+    structs = pa.StructArray.from_arrays([notes, pa.array(range(count))], ["note", "n"])
+    lists = pa.ListArray.from_arrays(pa.array(range(count + 1), pa.int32()), structs)
+    loads.write("a.parquet", {"id": range(count), "v": lists})
+    loads.sql("CREATE TABLE t (id int, v jsonb)")
+    assert loads.copy("a.parquet", "FORMAT parquet") == count
+    whole = "(v -> 0 ->> 'n')::int = id AND length(v -> 0 ->> 'note') = 50000"
+    assert loads.sql(f"SELECT count(*) FROM t WHERE {whole}") == [(count,)]
+
+
 def test_a_column_that_older_files_lack_gets_its_default(loads):
     loads.write("1.parquet", {"id": [1, 2]})
     loads.write("2.parquet", {"id": [3, 4], "fee": [1.5, None], "kind": ["new", None], "token": [0.0, 0.0]})

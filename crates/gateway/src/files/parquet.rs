@@ -126,7 +126,10 @@ impl ParquetReader {
                 if rows == 1 || bytes <= 2 * BATCH_BYTES {
                     return self.converted(&batch).map(Some);
                 }
-                self.decoded.extend([batch.slice(rows / 2, rows - rows / 2), batch.slice(0, rows / 2)]);
+                // A slice of lists would count with the elements of all.
+                for half in [rows as u32 / 2..rows as u32, 0..rows as u32 / 2] {
+                    self.decoded.push(take_record_batch(&batch, &UInt32Array::from_iter_values(half))?);
+                }
             } else if let Some(Group { batches, pages, rows_left, .. }) = &mut self.group {
                 match batches.next().transpose().map_err(|it| pages.take_failure().unwrap_or_else(|| unreadable(it)))? {
                     Some(batch) if batch.num_rows() as i64 <= *rows_left => {

@@ -88,7 +88,8 @@ pub async fn copies(rig: &Rig) -> Vec<Input> {
     let read = ["P\0SELECT * FROM t\0\0\0", "B\0\0\0\0\0\0\0\x01\0\x01", "E\0\0\0\0\0", "S"].map(Vec::from);
     let answers = answers(rig, &[&[STARTUP.to_vec()][..], &read].concat()).await;
     let (_, row) = answers.into_iter().find(|(kind, _)| *kind == b'D').expect("a row");
-    let members = COLUMNS.map(|(name, .., value)| format!("\"{name}\": \"{value}\"")).join(", ");
+    let members =
+        Vec::from_iter(values.iter().zip(0..).map(|(value, index)| format!("\"c{index}\": \"{value}\""))).join(", ");
     let all = vec![
         vec!["(FORMAT json, ON_ERROR ignore)".into(), format!("{{{members}}}\n").into(), b"{\"a\": [1, {}]\n".into()],
         vec!["".into(), text.replace("abc", "\\x41\\101\\n").into(), nulls.into()],
