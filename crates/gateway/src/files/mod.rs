@@ -7,6 +7,7 @@ mod annotated;
 mod convert;
 mod export;
 mod external;
+mod forms;
 mod int96;
 mod lakehouse;
 mod markers;

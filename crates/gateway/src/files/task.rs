@@ -27,7 +27,8 @@ const MAX_WRITE_BYTES: usize = 16 << 20;
 pub enum Task {
     /// Answered with the [`Survey`] of a piece of CSV with this quote.
     Survey(Piece, u8),
-    /// Writes the rows of some pieces to a staging table, but for the first, which the part has already. Answered with the number of all.
+    /// Writes the rows of some pieces to a staging table, but for the first, which the part has already. Answered with the number of all,
+    /// and the reader's findings.
     Load(Box<Plan>, Vec<Piece>, LoadPart),
 }
 
@@ -64,7 +65,8 @@ impl Files {
             Task::Load(plan, pieces, part) => {
                 let cluster =
                     self.cluster.upgrade().ok_or_else(|| SqlState::UNAVAILABLE.error("the worker is leaving"))?;
-                let mut batches = Reader::new(external, *plan, pieces).batches(self.write_bytes);
+                let reader = Reader::new(external, *plan, pieces);
+                let (findings, mut batches) = (reader.findings.clone(), reader.batches(self.write_bytes));
                 let (mut commits, mut read) = (VecDeque::new(), 0);
                 while let Some(rows) = batches.try_next().await? {
                     let (start, count) = (read, rows.num_rows());
@@ -79,7 +81,7 @@ impl Files {
                     }
                 }
                 try_join_all(commits).await?;
-                encoded(&read)
+                encoded(&(read, &*findings.lock()))
             }
         }
     }

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::load::{Load, interrupted, lost, part_bytes};
 use super::{Interrupt, Session};
+use crate::copy::Findings;
 use crate::files::{File, Piece, Plan, Reader, Split, Task, list_plain_files};
 
 /// How often a load starts over if it can't be resumed, as after the loss of the leader.
@@ -52,7 +53,10 @@ impl Session {
         let mut load = self.begin_load_by(Command::StageLoad, &plan.target).await?;
         if !plan.target.needs_serials() {
             let staging = load.stagings[0].0.id;
-            load.rows = read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
+            let findings;
+            (load.rows, findings) =
+                read_side_by_side(&*self.cluster, plan, files, staging).await.map_err(interrupted)?;
+            plan.conclude(findings)?.into_iter().for_each(|notice| self.notice(notice));
             if plan.target.key().is_empty() {
                 return Ok(load);
             }
@@ -70,18 +74,28 @@ impl Session {
             ));
         }
         let pieces = files.iter().cloned().map(Piece::whole).collect();
-        let mut batches = Reader::new(self.files.external.clone(), plan.clone(), pieces).batches(part_bytes());
+        let reader = Reader::new(self.files.external.clone(), plan.clone(), pieces);
+        let (findings, mut batches) = (reader.findings.clone(), reader.batches(part_bytes()));
         let mut next = batches.try_next().await?;
         while let Some(rows) = next {
             let put = Put { binding: plan.target.binding.clone(), ..Put::new(plan.target.table, rows) };
             (next, ()) = tokio::try_join!(batches.try_next(), self.add_to_load(&mut load, put))?;
         }
+        if plan.target.needs_serials() {
+            let findings = std::mem::take(&mut *findings.lock());
+            plan.conclude(findings)?.into_iter().for_each(|notice| self.notice(notice));
+        }
         Ok(load)
     }
 }
 
-/// Has all workers write the files' rows to a staging table, and returns their number.
-async fn read_side_by_side(cluster: &dyn Cluster, plan: &Plan, files: &[File], staging: RelationId) -> Result<u64> {
+/// Has all workers write the files' rows to a staging table, and returns their number and the readers' findings.
+async fn read_side_by_side(
+    cluster: &dyn Cluster,
+    plan: &Plan,
+    files: &[File],
+    staging: RelationId,
+) -> Result<(u64, Findings)> {
     let (mut readers, _) = Readers::after(cluster, None).await?;
     let (split, mut pieces, mut unaligned) = (Split::new(files, readers.threads.len()), Vec::new(), Vec::new());
     for file in files {
@@ -99,11 +113,13 @@ async fn read_side_by_side(cluster: &dyn Cluster, plan: &Plan, files: &[File], s
 
     let (tasks, generation) = (split.group(pieces), readers.generation);
     let mut parts = Vec::from_iter((0..tasks.len()).map(|number| LoadPart { staging, number, generation, rows: 0 }));
-    let (mut counts, mut fruitless) = (BTreeMap::<_, u64>::new(), 0);
+    let (mut answers, mut fruitless) = (BTreeMap::<_, (u64, Findings)>::new(), 0);
     loop {
         let load = |number: usize| Task::Load(plan.clone().into(), tasks[number].clone(), parts[number]);
-        let Err(error) = readers.share_out(cluster, tasks.len(), load, &mut counts).await else {
-            return Ok(counts.into_values().sum());
+        let Err(error) = readers.share_out(cluster, tasks.len(), load, &mut answers).await else {
+            let (rows, mut all) = (answers.values().map(|(rows, _)| rows).sum(), Findings::default());
+            answers.into_values().for_each(|(_, findings)| all.extend(findings));
+            return Ok((rows, all));
         };
         let (snapshot, staged);
         ((readers, snapshot), staged) = (readers.next(cluster, error, &mut fruitless).await?, staged_rows(&parts));
