@@ -75,7 +75,7 @@ impl ManifestWriter {
     /// Where the last manifest is, if it equals `manifest` and its object still `is_newest`.
     pub fn unchanged(&self, manifest: &Manifest, is_newest: impl Fn(ObjectName) -> bool) -> Option<Extent> {
         let last = self.chain.last().filter(|last| is_newest(last.delta.object))?;
-        let (delta, _) = last.outline.diff(manifest, |run| RunRef::Inline(run.clone()));
+        let (delta, _) = last.outline.diff(manifest);
         let Delta { traces, histories, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
         (traces.is_empty() && histories.is_empty() && merges.is_empty() && scans.is_none()).then_some(last.delta)
     }
