@@ -22,7 +22,7 @@ These are the tests of `node/tests/cluster/load.rs`, on the virtual clock, run a
 | | a young view of another table, with 1% of the load | 58 | **4.4** |
 | a fifth of the speed, from 50% | views that became unreadable | 10 | **0** |
 | | most staleness of the oldest; of the worst | **5.6**; 61 | 38; **38** |
-| | all fresh again after, s | 49 | **38** |
+| | all fresh again after, s | 49 | **37** |
 
 The arithmetic allows no less than 100 s in the first case. **What is lost is that the oldest views of an overloaded table stayed fresh.** An admin who wants that limits the others' owners.
 
