@@ -49,7 +49,40 @@ at 2M rows, and *diverse* the same with `--variant diverse` at 1M. The last two 
 | A second home ignores runs that a folded delta only spells out again | `store/storage/wanted` |
 | A view's rows in a bundle have a header of about 5 bytes, and not 16 | `store/bundle` |
 
-MEASURED
+## Measured
+
+`002a0250` and the same with these changes, as release builds. Each pair ran at the same time on the same cores of a crowded machine, where slow epochs come less often
+and a change therefore costs less than on a quiet one. Every run of `seamline bench` was exact.
+
+| | before | after | goal |
+| --- | --- | --- | --- |
+| µs a change, steady, on two seeds | 24.9, 23.0 | 23.3, 22.2 | 15 |
+| bytes written for a change, which follow the commits' pace | 444, 431 | 414, 422 | 400 |
+| a worker's peak memory, MiB | 1,223, 1,129 | 960, 1,034 | |
+| µs a change, diverse, at 500,000 rows | 44.5 | 41.8 | 35 |
+| a worker's peak memory there, MiB | 1,717 | 1,223 | |
+| ms for a data epoch of 1,000 rows, on each of 6 workers, under `perf` | 192 | 178 | 60 |
+| kB that each sends for it | 601 | 568 | |
+| the same on 18 workers with 6,000 rows each, in runs apart | 2,211 | 2,110 | |
+
+The changes were not built one by one. Each one's own gain is that of the functions that it changes, in samples of the same runs:
+
+| samples | steady, before | after | small epochs, before | after |
+| --- | --: | --: | --: | --: |
+| looking for due merges (memos) | 113 | 59 | 447 | 257 |
+| making manifests (memos) | 99 | 69 | 355 | 299 |
+| the epoch's own task (the index of flows, and memos) | 217 | 163 | 602 | 550 |
+| merging (small traces whole) | 349 | 250 | 610 | 505 |
+| the heads of groups (one reading) | 146 | 108 | 126 | 102 |
+| the thread's clock | 49 | 16 | 157 | 50 |
+| a second home's wanted segments | | | 414 | 365 |
+| taking bundles apart (varints: a **loss**) | 123 | 133 | 286 | 333 |
+| fused flows, as a control | 304 | 302 | 433 | 445 |
+| all | 4,272 | 3,889 | 8,335 | 7,685 |
+
+- The search among NULLs matters only in the diverse run, where the slow search had 4% of the time. It was not measured by itself.
+- The smaller cache shows in memory, and not in page faults.
+- The varints are for 120 workers, where a view has a row or two for each owner and the old header was over half of its bytes. That size was not measured.
 
 ## Wrong guesses
 
