@@ -47,6 +47,17 @@ The least bid of each shipment nearly doubles its bytes, as its second phase and
 
 **Time to ready was not compared on a quiet machine, and nothing here has run on many.**
 
+## Can the checks fail?
+
+| planted mistake | a seed that caught it |
+| --- | --: |
+| A salt depends on the row's place in its batch | 0 |
+| An outer join is salted on its right side | 24 |
+| The last salt gets no copies | 76 |
+| Each salt passes on its first rows, not its best | 5000005 |
+
+The first three were switched on in one build, in turn. A first form of the last touched only private copies, and 300 seeds missed it.
+
 ## Wrong guesses
 
 - *Nobody reads an index with copies but its join.* The simulation reads every relation, and seven of 300 seeds saw rows three times. Such a read now takes only the first salt.
