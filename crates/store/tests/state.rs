@@ -539,24 +539,18 @@ async fn merges_go_on_while_checkpoints_overlap_without_a_gap() {
 async fn no_changelog_segment_has_the_changes_of_a_checkpoint_that_is_still_under_way() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
     let (mut state, mut uploads) = (state_in(&store), Vec::new());
-    let retention = Retention {
-        span: Duration::from_secs(60),
-        until: Uptime(Duration::MAX),
-        renewed_at: Uptime::default(),
-        outdated_through: Default::default(),
-    };
+    let retention = retention(Uptime::default());
     let kept = [(ID, (Milestone { at: Uptime::default(), is_doubtful: false }, retention))].into();
     for n in 1..10 {
         state.append(ID, Epoch(n), Block::pack(&sorted(&[((n as i64, 0), 1)])));
         state.keep_histories(Epoch(n), &kept);
         state.keep_backlogs(&BTreeMap::new());
         uploads.push(state.checkpoint(Default::default(), Vec::new()));
-        if uploads.len() == 2 {
-            uploads.remove(0).await.unwrap();
-        }
     }
-    let last = uploads.remove(0).await.unwrap();
-    assert!(!last.changelog_segments.is_empty());
+    futures::future::try_join_all(uploads).await.unwrap();
+    let last = checkpoint(&mut state).await;
+    let objects = Manifest::objects_of_changelog_segment(store.bucket(), last.changelog_segments[0]).await.unwrap();
+    assert!(objects.len() > 1, "it points to stored rows, and doesn't spell them out");
     let changes = store.changes(last.manifest, ID, (Epoch(1), Epoch(9))).await.unwrap().unwrap();
     assert_eq!(scan(&store, &changes, 10).await.unwrap(), Model::from_iter((2..10).map(|n| ((n, 0), 1))));
 }

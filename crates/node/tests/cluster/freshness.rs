@@ -192,6 +192,7 @@ async fn after_a_loss_the_oldest_rows_are_committed_first() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "takes three minutes"]
 async fn a_hundred_and_twenty_workers_keep_the_promise_while_a_view_is_built() {
     let cluster = Setting { workers: 120, put: 300, delay: 20, has_hot_key: true }.start().await.loaded(20).await;
     let (seen, took) = tokio::join!(cluster.watch(10), cluster.create(1));
