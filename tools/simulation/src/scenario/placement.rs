@@ -24,9 +24,12 @@ impl Scenario {
         self.await_even_shares();
         world.audit().placement.expects_warm_moves = true;
         world.afflict(Trouble::Straggling(straggler), EVER);
-        let last_chance = Mark::CommitChecked.count() + COMMITS_TO_RELIEF;
+        // It holds up only the commits for which it stores a manifest.
+        let mut manifests = std::collections::BTreeSet::new();
         while world.share_of(straggler) > 0.0 {
-            assert!(Mark::CommitChecked.count() < last_chance, "a straggler keeps its share");
+            let latest = world.audit().latest().expect("a commit");
+            manifests.extend(latest.commit.members.iter().filter(|it| it.name == straggler).map(|it| it.manifest));
+            assert!(manifests.len() as u64 <= COMMITS_TO_RELIEF, "a straggler keeps its share");
             assert!(clock::now() < world.audit().latest().expect("a commit").at + TIMEOUT, "commits have stopped");
             self.work_for(Duration::from_secs(1), |_| {});
         }
