@@ -50,3 +50,4 @@ None of the first three reaches a thread that doesn't wake. Some 42 threads that
 The idle threads of backfills and reads held 50 MiB more: the cache had evicted their blocks, and only a page's owner can release it.
 
 Threads for statements now end after 100 ms without work. The executor's idle threads look every 2 s whether to trim their heaps, and are asked to every 5 s while the cache has less than its share.
+In the run at the top of this entry, at 1,500 changes a second, the cache then held 316 to 338 MiB of its 416, against 211 to 226. That is one run each, the first of a debug build. The run with 900 views was not repeated.

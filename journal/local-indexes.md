@@ -22,6 +22,9 @@ what they have of the trace at hand, and rescans the rest, so it is right whatev
 
 **It is paid for by use** (`dataflow/runtime/indexer`). Each commit with a search earns the right to copy a share of the table, at about the cost of one rescan. No clock is read, and a small side that rests costs nothing.
 
+At first each share was copied as it was earned, and the figures below are of that. But new views then shared their cores with it. The eight views of `seamline bench --workers 2 --threads 2 --memory 2GiB --rows 20000000 --rate 12500`
+took the workers 6.8, 5.4 and 5.3 s, against 5.0, 4.1 and 4.1 before; about a tenth is due to an incremental build. So an index now starts only once all that it lacks is paid for. **That rule's gain was not measured.**
+
 **A key that comes from an earlier join** is followed back through that join's small side (`dataflow/operator/snowflake`). Such a change used to take every row of the large side through all transforms.
 
 The limit of 200 ms in two epochs running is gone. Rent is still counted, but not while an index is on its way.

@@ -1,8 +1,9 @@
 //! Builds the [local indexes](seamline_store::LocalIndex) of broadcast joins in the background, as their use pays for them.
 //!
 //! Each commit before which a ready view has searched by an index's key earns it the right to copy some rows, at about the cost of
-//! one rescan. So a small side that rests costs nothing, and one that is busy costs about twice its rescans, for a dozen commits or
-//! two. From then on an epoch scans about one batch of the newest rows, however large the table is.
+//! one rescan. It copies what it lacks once all of that is paid for, as in the ski rental problem. So a small side that rests costs nothing,
+//! and one that is busy is rescanned for a dozen commits or two. From then on an epoch scans about one batch of the newest rows, however large
+//! the table is.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -58,7 +59,9 @@ impl Indexer {
             let lacking = keyed.earn(host, &traces, columns.into_iter().collect());
             if has_room && rows(&lacking) >= batch_rows(host, &traces) {
                 self.awaited.extend(scanned.iter().filter(|_| !keyed.upkeep.lock().has_failed));
-                let segments = if self.task.is_none() { keyed.spend(lacking) } else { Vec::new() };
+                let price_rows = rows(&lacking).min(traces.iter().map(Trace::stored_rows).sum());
+                let is_paid = keyed.upkeep.lock().credit_rows >= price_rows;
+                let segments = if is_paid && self.task.is_none() { keyed.spend(lacking) } else { Vec::new() };
                 jobs.extend((!segments.is_empty()).then(|| Job { keyed: keyed.clone(), segments, _traces: traces }));
             }
             !served.is_empty()
