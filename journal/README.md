@@ -15,12 +15,15 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [kernels](kernels.md) | filters, small numerics, and wide rows with random keys |
 | [time-to-ready](time-to-ready.md) | where the suites' time went after that: page faults, strings, sums of floats, filters and planning |
 | [random-keys](random-keys.md) | keys that change at random, beyond memory: small blocks, larger filters, and trials that failed |
+| [pages](pages.md) | lookups read 4 KiB of a block, and scans the whole |
 | [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
 | [fingerprints](fingerprints.md) | why a view that is lowered again has the same flows, and what happens if it hasn't |
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |
+| [salted-indexes](salted-indexes.md) | spreading hot keys by the cluster's size, in shared indexes and joins, and again when a key turns hot |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
+| [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
 | [rewritten-state](rewritten-state.md) | state that was rewritten without shrinking |
@@ -38,6 +41,8 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [five-seconds](five-seconds.md) | epochs bounded in time, admission on measured load, and rebuilding what can't catch up |
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
+| [overload](overload.md) | holding back writers in place of shedding views, and limits for owners |
+| [slow-workers](slow-workers.md) | each detector against its absence, the one rule, and how starvation is measured |
 | [disturbances](disturbances.md) | disturbances and overload, traced |
 | [standing-loads](standing-loads.md) | which loads shed views, and where the time goes near capacity |
 | [progress](progress.md) | views that wait: lanes, a reservation, and one clock |
@@ -45,6 +50,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [trials](trials.md) | admitting and shedding views by running them |
 | [margins](margins.md) | why shedding fed itself, and a deadline in reserve |
 | [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
+| [overlapping-commits](overlapping-commits.md) | two commits in flight, a short first epoch after a loss, and idle workers |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [stored-shipments](stored-shipments.md) | senders store a backfill's output, and send pointers |
 | [governor](governor.md) | how backfills were first slowed, and views refused |
@@ -80,11 +86,14 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [generation-cost](generation-cost.md) | The cost of a generation |
 | [stragglers](stragglers.md) | Slow workers |
 | [fail-slow](fail-slow.md) | Workers that fail slowly |
-| [slow-workers](slow-workers.md) | each detector against its absence, and one rule that was built and is not in use |
 | [stored-plans](stored-plans.md) | Stored physical plans |
 | [stored-definitions](stored-definitions.md) | stored definitions: bound by reference, shown by probing |
 | [tagged-records](tagged-records.md) | Tagged records |
 | [rebalancing](rebalancing.md) | workers that join and leave |
+| [orphans](orphans.md) | the loss of neighbours moves only their partitions |
+| [partial-handovers](partial-handovers.md) | handovers in steps, and a rolling restart traced |
+| [resumption](resumption.md) | streams and loads that outlast a generation |
+| [files-as-they-are](files-as-they-are.md) | nested Parquet, JSON Lines, missing columns, partitions of CSV and `ON_ERROR`, timed beside DuckDB |
 
 | size | |
 | --- | --- |
@@ -104,6 +113,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [pending-totals](pending-totals.md) | views of sums whose rows are computed by reads |
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [following-changes](following-changes.md) | second homes that follow only what a commit has changed |
+| [cost-of-an-epoch](cost-of-an-epoch.md) | the profile under 900 views; memos of stored runs, an index of flows, and what a log of bundles would gain |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
