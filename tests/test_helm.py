@@ -30,13 +30,13 @@ EVERYTHING = {"newCluster": True, "builders": {"replicas": 1}, "monitoring": {"s
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="install Helm")
 
 
-def helm_template(values):
-    argv = ["helm", "template", "seamline", CHART, "--namespace=data", "--kube-version=1.32.0", "--values=-"]
+def helm_template(values, release="seamline"):
+    argv = ["helm", "template", release, CHART, "--namespace=data", "--kube-version=1.32.0", "--values=-"]
     return subprocess.run(argv, input=json.dumps(values), capture_output=True, text=True, check=False)
 
 
-def render(values):
-    rendered = helm_template(GUIDE | values)
+def render(values, release="seamline"):
+    rendered = helm_template(GUIDE | values, release)
     assert rendered.returncode == 0, rendered.stderr
     return {(it["kind"], it["metadata"]["name"]): it for it in yaml.safe_load_all(rendered.stdout) if it}
 
@@ -102,6 +102,10 @@ class Pods:
         except OSError:
             return False
 
+    def catches_sigterm(self, pod):
+        status = Path(f"/proc/{self.processes[pod].pid}/status").read_text()
+        return bool(int(re.search(r"SigCgt:\s(\w+)", status)[1], 16) >> (signal.SIGTERM - 1) & 1)
+
     def connect(self, pod):
         login = {"user": "seamline", "password": self.password, "dbname": "seamline"}
         tls = {"sslmode": "verify-full", "sslrootcert": str(self.keys / "ca.crt")}
@@ -125,11 +129,30 @@ def test_the_objects_are_valid(values):
         ({"secrets": {"cluster": "c"}}, "set secrets.tls"),
         ({"secrets": {"tls": "t"}}, "set secrets.cluster"),
         ({"workers": {"replica": 5}}, "replica"),
+        ({"env": {"LIMIT": 10_000_000}}, "LIMIT"),
+        ({"service": {"annotations": {"idle-timeout": 3600}}}, "idle-timeout"),
+        ({"builders": {"nodeSelector": {"spot": True}}}, "spot"),
     ],
 )
 def test_a_missing_or_misspelt_value_is_named(values, message):
     rendered = helm_template(GUIDE | values)
     assert rendered.returncode != 0 and message in rendered.stderr
+
+
+@pytest.mark.parametrize("release", ["a" * 41, "a.b", "1st"])
+def test_a_release_name_that_pods_or_services_cannot_have_is_refused(release):
+    assert "the release's name" in helm_template(GUIDE, release).stderr
+
+
+@pytest.mark.parametrize("release", ["a" * 40, "on", "null"])
+def test_objects_are_named_after_the_release(release):
+    assert {name.split("-")[0] for _, name in render(EVERYTHING, release)} == {release}
+
+
+def test_a_rollout_gives_each_coordinator_and_worker_time_to_join():
+    objects = render({})
+    for role in ("coordinator", "worker"):
+        assert objects["StatefulSet", f"seamline-{role}"]["spec"].get("minReadySeconds", 0) >= 30
 
 
 def test_a_stopped_release_has_no_pods():
@@ -141,13 +164,17 @@ def test_the_rendered_commands_make_a_cluster_that_drains_and_has_the_metrics(st
     bucket = stack.enter_context(Bucket()).flags()
     small = {"cpus": 1, "memoryMiB": 512, "cacheGiB": 1}
     places = {"store": bucket["store"], "meta": bucket["meta"], "env": bucket["environment"]}
-    objects = render(EVERYTHING | places | {"workers": small, "builders": small | {"replicas": 1}})
+    pools = {"coordinators": {"flags": ["--partitions=48"]}, "workers": small, "builders": small | {"replicas": 1}}
+    objects = render(EVERYTHING | places | pools)
     pods = stack.enter_context(Pods(tmp_path, objects))
     assert pods.start("seamline-init-0").wait() == 0
     nodes = sorted(set(pods.specs) - {"seamline-init-0"})
     for pod in nodes:
         pods.start(pod)
     until(lambda: all(map(pods.passes_probes, nodes)), "all pods are ready")
+    # A container's first process ignores a signal that it doesn't catch, and so would sit out its grace period.
+    for pod in nodes:
+        assert pods.catches_sigterm(pod) or pods.specs[pod]["terminationGracePeriodSeconds"] == 1, pod
 
     session = stack.enter_context(pods.connect("seamline-worker-0"))
 
@@ -158,6 +185,7 @@ def test_the_rendered_commands_make_a_cluster_that_drains_and_has_the_metrics(st
     session.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t")
     assert sorted(name for (name,) in session.execute("SELECT name FROM seamline.nodes")) == nodes
     assert owners() == [f"seamline-worker-{number}" for number in range(3)]
+    assert session.execute("SELECT sum(partitions) FROM seamline.nodes").fetchall() == [(48,)]
 
     pods.processes["seamline-worker-2"].terminate()
     assert (

@@ -22,7 +22,7 @@ secrets:
   bucket: ""
 # An existing service account for all pods.
 serviceAccountName: default
-# More environment variables, such as AWS_REGION and AWS_ENDPOINT.
+# More environment variables, such as AWS_REGION and AWS_ENDPOINT. Quote numbers and booleans.
 env: {}
 # The s3://bucket/prefix locations in which COPY may read and create files.
 external: []
@@ -31,6 +31,8 @@ coordinators:
   replicas: 2
   cpus: 1
   memoryMiB: 2048
+  # More flags of `seamline coordinator`, such as --partitions=4096 or --freshness=2s.
+  flags: []
   nodeSelector: {}
   tolerations: []
 
@@ -40,9 +42,12 @@ workers:
   replicas: 3
   cpus: 4
   memoryMiB: 8192
+  # The size and the class of the cache's volume. To change either, uninstall and install again, which loses only the caches.
   cacheGiB: 32
-  # That of the cache's volume, which can't be changed later. Choose local SSDs. Empty takes the default class.
+  # Choose local SSDs. Empty takes the default class.
   storageClassName: ""
+  # More flags of `seamline worker`, such as --accept-rollback.
+  flags: []
   nodeSelector: {}
   tolerations: []
 
@@ -52,6 +57,7 @@ builders:
   cpus: 4
   memoryMiB: 8192
   cacheGiB: 8
+  flags: []
   nodeSelector: {}
   tolerations: []
 

@@ -4,7 +4,7 @@
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ toJson $labels }}
 spec:
   selector:
@@ -24,7 +24,7 @@ spec:
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ toJson $labels }}
 # The operator names a PodMonitor's job after its namespace and its name.
 spec: {{ .Files.Get "files/alerts.yaml" | replace "job=~\".*seamline.*\"" (printf "job=%q" $job) | fromYaml | toJson }}

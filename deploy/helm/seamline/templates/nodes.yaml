@@ -1,4 +1,8 @@
 {{- $values := .Values }}
+{{- /* Kubernetes would take a longer name, and then create no pod: their revision's label has 63 characters at most. */}}
+{{- if not (regexMatch "^[a-z][-a-z0-9]{0,39}$" .Release.Name) }}
+{{- fail "the release's name must begin with a letter, and have at most 40 letters, digits and hyphens" }}
+{{- end }}
 {{- $domain := printf "%s-nodes.%s.svc" .Release.Name .Release.Namespace }}
 {{- range $role := list "coordinator" "worker" "builder" }}
 {{- $pool := get $values (print $role "s") }}
@@ -22,8 +26,9 @@ spec:
   replicas: {{ ternary 0 $pool.replicas $values.stopped }}
   # No worker is ready until all of a new cluster's have started.
   podManagementPolicy: Parallel
-  {{- if eq $role "worker" }}
+  {{- if ne $role "builder" }}
   # A restarted worker answers reads at once, but takes its partitions back only after it has warmed its cache.
+  # A coordinator is ready as soon as it listens, before it can stand in for the next one to restart.
   minReadySeconds: 30
   {{- end }}
   selector: {matchLabels: {{ toJson $labels }}}
@@ -32,8 +37,9 @@ spec:
       labels: {{ toJson $labels }}
     spec:
       {{- include "seamline.pod" $ | nindent 6 }}
-      # On SIGTERM a worker hands its partitions over, which takes up to 20 s.
-      terminationGracePeriodSeconds: 30
+      # On SIGTERM a worker hands its partitions over, which takes up to 20 s. A coordinator has nothing to
+      # hand over and no handler, so as a container's first process it ignores that signal.
+      terminationGracePeriodSeconds: {{ eq $role "coordinator" | ternary 1 30 }}
       nodeSelector: {{ toJson $pool.nodeSelector }}
       tolerations: {{ toJson $pool.tolerations }}
       topologySpreadConstraints:
@@ -53,7 +59,7 @@ spec:
             - worker
             - --threads={{ $pool.cpus }}
             - --memory={{ int $pool.memoryMiB }}MiB
-            - --cache={{ $pool.cacheGiB }}GiB
+            - --cache={{ int $pool.cacheGiB }}GiB
             {{- range $values.external }}
             - {{ print "--external=" . | quote }}
             {{- end }}
@@ -73,6 +79,9 @@ spec:
             - --tls-cert=/etc/seamline/tls/tls.crt
             - --tls-key=/etc/seamline/tls/tls.key
             - --tls-ca=/etc/seamline/tls/ca.crt
+            {{- range $pool.flags }}
+            - {{ quote . }}
+            {{- end }}
           ports:
             {{- if ne $role "coordinator" }}
             - {name: sql, containerPort: 4567}

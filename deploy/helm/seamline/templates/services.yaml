@@ -2,7 +2,7 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "seamline.labels" . | nindent 4 }}
   annotations: {{ toJson .Values.service.annotations }}
 spec:
