@@ -43,7 +43,8 @@ def test_the_journal_lists_every_entry(folder):
 
 
 def marked_tests():
-    """The file and the name of each test that is expected to fail, for all of its cases or for some."""
+    """The file and the name of each test that is expected to fail, for all of its cases or for some.
+    One that is ignored only for the time that it takes is not."""
     for file in ROOT.glob("tests/test_*.py"):
         marks = {"known_issue"}
         for node in ast.parse(file.read_text()).body:
@@ -53,7 +54,7 @@ def marked_tests():
                 else:
                     yield file, node.name
     for file in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("tools/**/*.rs")]:
-        yield from ((file, name) for name in re.findall(r"#\[(?:should_panic|ignore).*?\bfn (\w+)", file.read_text(), re.DOTALL))
+        yield from ((file, name) for name in re.findall(r'#\[(?:should_panic|ignore(?! = "takes )).*?\bfn (\w+)', file.read_text(), re.DOTALL))
 
 
 def test_the_known_issues_name_just_the_tests_that_are_expected_to_fail():
