@@ -470,6 +470,20 @@ async fn an_overloaded_cluster_refuses_a_new_view_at_once_unless_it_needs_next_t
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_view_that_is_created_late_in_a_bulk_load_waits_for_its_end() {
+    // About 50 s of work, beside a light stream and a heavy one.
+    for (percent, batches) in [(1, 900), (5, 110)] {
+        let mut cluster = Loaded::start(&[percent; 10]).await;
+        let load = cluster.load(TABLE, batches, 0).await;
+        cluster.watch(30, |_| false).await;
+        cluster.create(TABLE, 1).await;
+        cluster.watch(10, |_| false).await;
+        assert!(!load.is_finished());
+        cluster.assert_whole_within(60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_costly_view_trails_alone_and_rejoins_by_itself() {
     let mut cluster = Loaded::start(&[3; 10]).await;
     let table = cluster.define(Kind::Table { key: Vec::new() }).await;
