@@ -16,7 +16,9 @@
 //!   their tables would be backpressured meanwhile. But once their time has passed by the wall clock, those that have *turned costly*
 //!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in.
 //! * **Slow machines.** A machine that slows down makes the changes of all views dearer, and that is no view's fault. So the time that
-//!   changes earn, and [`ORDINARY_TIME`], grow with the [slowdown](Accounts::slowdown) that the least affected views show.
+//!   changes earn, and [`ORDINARY_TIME`], grow with the [slowdown](Accounts::slowdown) that the least affected views show. Once that has
+//!   become usual, it shows only in that all views take long. So the usual time of one that is [like the rest](Accounts::typical_time) is
+//!   never excess.
 //! * **Trial.** The views that the leader has put on [`Trial`] run last, and are stopped at its deadline by the wall clock. The last
 //!   steps of those that join come first, and so get only what the other views' usual time leaves of it.
 //! * **Waits.** A flow's scans may wait for the bucket for [`Tuning::max_scan_wait`](crate::Tuning). That halves with each flow that
@@ -127,6 +129,13 @@ impl Accounts {
         };
         among(true).or_else(|| among(false)).map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN))
     }
+
+    /// The median of the time that the views other than the `suspect` usually take for their changes.
+    fn typical_time(&self, suspect: RelationId) -> Duration {
+        let others = self.by_view.iter().filter(|(view, _)| **view != suspect);
+        let mut all = Vec::from_iter(others.map(|(_, account)| account.expected_time()));
+        all.len().checked_sub(1).map_or(Duration::ZERO, |last| *all.select_nth_unstable(last / 2).1)
+    }
 }
 
 /// By what part limits grow for a `slowdown`. A view may take twice its usual time anyway, and as much more as the machine takes.
@@ -151,6 +160,11 @@ impl ViewUsage {
     /// How many times its usual changes it has been given, if it has a past.
     fn growth(&self) -> Option<f64> {
         (self.usual.rows > 0).then(|| self.rows as f64 / self.usual.rows as f64)
+    }
+
+    /// What it usually takes for as many changes as it has been given.
+    fn expected_time(&self) -> Duration {
+        self.usual.time.mul_f64(self.growth().map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN)))
     }
 
     /// How many times its usual time for each change it has taken. With far fewer changes, its fixed cost would pass for a slowdown.
@@ -294,13 +308,20 @@ impl EpochBudget {
         accounts.checked_at = Some(now).max(accounts.checked_at);
         accounts.by_view.entry(view).or_default().time += time;
         accounts.totals[usize::from(is_bulk)] += time;
-        self.judge(accounts, view, task_time, now)?;
+        self.judge(accounts, view, task_time, now, Duration::ZERO)?;
         accounts.leeway = leeway_for(accounts.slowdown(view));
-        self.judge(accounts, view, task_time, now)
+        self.judge(accounts, view, task_time, now, accounts.typical_time(view))
     }
 
-    /// Brings a view's excess up to date, and says why it is to be stopped, if it is.
-    fn judge(&self, accounts: &mut Accounts, view: RelationId, task_time: Duration, now: Instant) -> Option<Overrun> {
+    /// Brings a view's excess up to date, and says why it is to be stopped, if it is. Other views usually take a `typical` time.
+    fn judge(
+        &self,
+        accounts: &mut Accounts,
+        view: RelationId,
+        task_time: Duration,
+        now: Instant,
+        typical: Duration,
+    ) -> Option<Overrun> {
         let Accounts { by_view, excess, totals, elapsed, reserved, leeway, .. } = accounts;
         let is_bulk = self.workload.bulk_readers.contains(&view);
         let (account, total) = (by_view.entry(view).or_default(), &totals[usize::from(is_bulk)]);
@@ -310,9 +331,9 @@ impl EpochBudget {
         let of_others = *excess - counted(account);
         let earned = TIME_PER_CHANGE.mul_f64(account.rows.min(self.workload.changes) as f64);
         let is_on_trial = self.workload.trial.views.contains(&view);
-        let usual = account.usual.time.mul_f64(account.growth().map_or(1.0, |it| it.clamp(1.0, MAX_SLOWDOWN)));
-        let earned =
-            if is_on_trial { Duration::MAX } else { earned.max((2 * usual).min(self.timeout)).mul_f64(stretch) };
+        let usual = account.expected_time();
+        let earned = earned.max((2 * usual).min(self.timeout)).max(usual.min(2 * typical));
+        let earned = if is_on_trial { Duration::MAX } else { earned.mul_f64(stretch) };
         account.excess = account.time.saturating_sub(earned);
         *excess = of_others + counted(account);
         let misses_deadline = self.workload.puts_took + *elapsed + *reserved > self.workload.trial.deadline;
@@ -468,6 +489,19 @@ mod tests {
         budget.spending.set_usual(RelationId(10), 100, SECOND / 100);
         run(&budget, 10, 100, SECOND / 100, 1).await;
         assert!(stopped_of_ten(&budget, 100, 5).await >= 7);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_view_that_takes_its_usual_long_time_is_stopped_only_if_the_others_usually_take_far_less() {
+        for (millis_of_others, outcome) in [(700, None), (10, Some(Overrun::Time))] {
+            let (budget, usual) = (budget(3, 200), Duration::from_millis(millis_of_others));
+            for view in 0..2 {
+                budget.spending.set_usual(RelationId(view), 100, usual);
+                assert_eq!(run(&budget, view, 200, 2 * usual, 1).await, None);
+            }
+            budget.spending.set_usual(RelationId(2), 100, SECOND);
+            assert_eq!(run(&budget, 2, 200, 2 * SECOND, 1).await, outcome);
+        }
     }
 
     #[tokio::test(start_paused = true)]
