@@ -37,6 +37,7 @@ Deleting shedding alone left long epochs, and those made every view overrun its 
 - **Budgets allow for the machine.** The limits grow with the slowdown that the least affected tenth of the other views show, up to five times. A view that takes its usual time for each change isn't stopped for the epoch's total either.
   A fixed loop as a witness was not built: it would miss a machine whose memory is slow. The price is that rows which are costly for every view at once hold one epoch for up to 9 s, where it was 3.
   A slowdown that begins within an epoch, after a cheap view has finished, still looks like costly rows. At four times, seven of ten views have then trailed.
+- **A usual time is no excess.** It used to count for a second at most. A worker at a fifth of the speed, whose five views each took their usual 1.15 s, had the last one stopped. It now counts up to twice the median view's.
 - **What is usual outlasts a small epoch.** One of 14 rows had left views no time for the next, of 261.
 
 ## Load is processor time
@@ -47,8 +48,9 @@ Flushes and merges are not counted yet, as a backfill's would pass for standing 
 
 ## When to refuse
 
-Until a load ends, nothing tells a finite one from an endless one. A new view is refused at once only when writers have been held back for 25 s, which is about when shedding had come to refuse. Before that it has its usual 50 s.
-An unpaced load of over 25 s now has that effect too, on views that are behind a busy table.
+Until a load ends, nothing tells a finite one from an endless one. At first a new view was refused at once whenever writers had been held back for 25 s. That refused two views which were created 32 s into a bulk load of 52 s,
+and which the build with shedding had ready after 36 and 43 s. Now the cluster must also be over 5 s behind its producers' steady rates, which no load on top of those causes. Any other view has its usual 50 s.
+The price is that a stream which has never fitted, or has outgrown the cluster, has a new view refused after those 50 s. Shedding took about 10, by guessing the stream's pace from its first batches.
 
 ## Limits for owners
 

@@ -283,11 +283,11 @@ impl Builds {
             let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
             let needs_time = is_behind && !self.load.is_negligible(waiting_rows);
             // The room that such a shadow would wait for is what it is to make.
-            let overloaded_for = self.load.overloaded_for();
-            let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || overloaded_for.is_some());
+            let is_overloaded = self.load.overloaded_for().is_some();
+            let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || is_overloaded);
             let is_passing =
                 conditions.is_recovering || self.load.is_clearing_an_outage() || self.load.is_catching_up();
-            let is_lasting = overloaded_for >= Some(waits::LASTING_OVERLOAD) && self.load.is_full() && !is_passing;
+            let is_lasting = self.load.is_overloaded_for_good() && !is_passing;
             let finds_no_room = is_new && !view.has_had_capacity() && needs_time && is_lasting && !is_relief;
             let overload =
                 build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);

@@ -122,6 +122,12 @@ impl Load {
         self.held_back.values().copied().max()
     }
 
+    /// Whether the cluster has long held back its writers, and has left even their steady rates behind. Any load on top of those may be
+    /// about to end, as a bulk load or a source's backlog does.
+    pub(crate) fn is_overloaded_for_good(&self) -> bool {
+        self.overloaded_for() >= Some(waits::LASTING_OVERLOAD) && self.is_full && self.backlogs[1] > PROMISED_STALENESS
+    }
+
     /// Whether a view reads, however indirectly, a table of such writers.
     pub(crate) fn holds_back_writers_of(&self, view: RelationId, catalog: &Catalog) -> bool {
         !self.held_back.is_empty() && catalog.with_all_upstream(view).iter().any(|it| self.held_back.contains_key(it))

@@ -15,8 +15,8 @@ use seamline_core::{BuildProgress, Error, SqlState};
 
 /// How long a new view may go without progress, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
-/// An overload that has lasted for this long is taken to go on. Until it ends, nothing tells a finite load from an endless one.
-pub(crate) const LASTING_OVERLOAD: Duration = Duration::from_secs(MAX_WAIT.as_secs() / 2);
+/// An overload by the steady rates that has lasted for this long is taken to go on.
+pub(super) const LASTING_OVERLOAD: Duration = Duration::from_secs(MAX_WAIT.as_secs() / 2);
 /// How long a view that starts on an overloaded cluster has to show that it needs next to no room.
 pub(crate) const OVERLOAD_GRACE: Duration = Duration::from_secs(5);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.

@@ -37,6 +37,7 @@ fn run(story: &mut Story, seconds: u64, stretch: u64) -> Vec<RelationId> {
 fn held_back<const SECONDS: u64>(_: &Barrier, report: &mut EpochReport) {
     steady(report);
     report.held_back = [(TABLE, Duration::from_secs(SECONDS))].into();
+    report.backlog = Duration::from_secs(SECONDS / 2);
     for build in &mut report.builds {
         (build.is_behind, build.stage_done, build.waiting_rows) = (true, false, 1000);
     }
@@ -71,6 +72,21 @@ fn a_new_view_waits_through_a_short_overload_and_is_refused_at_once_by_one_that_
     assert_eq!(new_failure(&story), None);
     run(story.symptoms(held_back::<30>), 6, 2);
     assert!(new_failure(&story).unwrap().contains("overloaded"));
+}
+
+#[test]
+fn a_flood_beyond_the_steady_rates_gives_a_new_view_its_usual_wait_and_no_more() {
+    let mut story = ten();
+    story.symptoms(|barrier, report| {
+        held_back::<600>(barrier, report);
+        report.backlog = Duration::ZERO;
+        report.builds.iter_mut().for_each(|build| build.waiting_rows *= barrier.epoch.0);
+    });
+    run(&mut story, 10, 2);
+    run(story.resume().create("new", Some(2)), 40, 2);
+    assert_eq!(new_failure(&story), None);
+    run(&mut story, 20, 2);
+    assert!(new_failure(&story).unwrap().contains("no room"));
 }
 
 #[test]
