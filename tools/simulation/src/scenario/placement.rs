@@ -80,12 +80,13 @@ impl Scenario {
         self.await_even_shares();
     }
 
-    /// For a minute, no other worker is left out, and the `slow` one makes no more than [`COMMITS_TO_RELIEF`] commits in a row late.
-    /// Returns whether it has been left out.
+    /// For a minute, no other worker is left out, and the `slow` one makes no more than [`COMMITS_TO_RELIEF`] commits in a row late,
+    /// and none for half a minute on end. Returns whether it has been left out.
     fn work_in_spite_of_slow(&mut self, slow: Name) -> bool {
         let (world, workers) = (self.cluster.world, self.cluster.workers());
         let latest = || world.audit().latest().expect("a commit");
         let (last, late_count, has_gone) = (RefCell::new(latest()), Cell::new(0), Cell::new(false));
+        let on_time_at = Cell::new(clock::now());
         self.work_for(TIMEOUT, |_| {
             let latest = latest();
             let is_member = |name: Name| latest.commit.members.iter().any(|member| member.name == name);
@@ -96,7 +97,9 @@ impl Scenario {
                 let is_late = 2 * (latest.at - last.replace(latest.clone()).at) > PROMISE;
                 late_count.set(if is_late && is_member(slow) { late_count.get() + 1 } else { 0 });
                 assert!(late_count.get() <= COMMITS_TO_RELIEF, "a worker that makes commits late stays in");
+                on_time_at.set(if late_count.get() == 0 { latest.at } else { on_time_at.get() });
             }
+            assert!(clock::now() < on_time_at.get() + TIMEOUT / 2, "a worker that fails slowly stays in");
         });
         has_gone.get()
     }
