@@ -221,6 +221,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A small worker failed a ready view for good](small-worker-failed-a-view-for-good.md)
 - [A small worker rejected Kafka messages that the others would take](rejected-by-the-smallest-worker.md)
 - [A sound worker was left out as all links slowed down, or recovered](link-narrow-by-an-older-measure.md)
+- [A sound worker was left out beside a link that had been idle since all slowed down](link-narrow-beside-an-idle-one.md)
 - [A sound worker was left out for its pauses](sound-worker-left-out-for-its-pauses.md)
 - [A source that wrote over damaged rows made the cluster recover for ever](source-over-damaged-rows.md)
 - [A spare didn't repair its twin](a-spare-did-not-repair-its-twin.md)

@@ -43,6 +43,10 @@ impl Link {
         Some(Transfer { bytes, time: longest.time.mul_f64(bytes as f64 / longest.bytes.max(1) as f64) })
     }
 
+    fn has_been_as_slow_as(&self, other: Transfer) -> bool {
+        self.0.iter().any(|(_, transfer)| transfer.rate() <= other.rate() * MARGIN)
+    }
+
     /// When the last reading began in which it was about as slow as that. It may have recovered before that reading's end.
     fn slow_until(&self) -> Option<Duration> {
         let rate = self.at_its_slowest(Duration::MAX)?.rate();
@@ -72,7 +76,8 @@ impl NarrowLinks {
     /// much as most quick ones do.
     ///
     /// When all links slow down or recover, some have carried their bytes in the good time. So a link is quick only if it was so
-    /// throughout, and before the slow one was last slow.
+    /// throughout, and before the slow one was last slow. Even such a one may have had nothing to carry since. So nobody is to blame if
+    /// over a third of the links among the other workers have been as slow, however little they carried.
     pub(crate) fn find(&self, members: &[(LinkId, Incarnation)]) -> Option<(LinkId, String)> {
         let mut slow = self.transfers.iter().filter(|(_, link)| link.total().time >= SLOW_TRANSFER);
         slow.find_map(|(&(sender, receiver), link)| {
@@ -98,6 +103,11 @@ impl NarrowLinks {
             let together =
                 Transfer { bytes: shared.clone().map(|it| it.bytes).sum(), time: shared.map(|it| it.time).max()? };
             if 2 * quick.clone().filter(|(_, it)| it.rate() > together.rate()).count() < quick.count() {
+                return None;
+            }
+            let elsewhere = self.transfers.iter().filter(|((from, to), _)| *from != blamed && *to != blamed);
+            let as_slow = elsewhere.clone().filter(|(_, it)| it.has_been_as_slow_as(slow));
+            if 3 * as_slow.count() > elsewhere.count() {
                 return None;
             }
             let &(worker, _) = members.iter().find(|(_, process)| *process == blamed)?;

@@ -163,6 +163,8 @@ fn a_slow_link_is_blamed_on_the_end_that_has_no_quick_one() {
     assert_eq!(blamed(&[("a", "b", 800, 10), ("b", "c", 800, 10)]), "");
     assert_eq!(blamed(&[("a", "b", 800, 1_000)]), "", "all links are narrow");
     assert_eq!(blamed(&[("a", "b", 20, 1)]), "", "few bytes show nothing");
+    assert_eq!(blamed(&[("a", "b", 800, 10), ("b", "a", 20, 1)]), "c");
+    assert_eq!(blamed(&[("a", "b", 800, 10), ("b", "a", 20, 50)]), "", "all have turned narrow since");
 }
 
 #[test]
