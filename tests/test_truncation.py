@@ -129,9 +129,10 @@ def bytes_of_a_small_commit(cluster):
 
 
 def check_maximum_after_losing_winners(cluster):
+    """The deletion meets the truncated state. It takes so many winners that the view is soon built again without."""
+    assert is_truncated(cluster, "v")
     patiently(cluster.sql, "DELETE FROM t WHERE n > 999000 OR key = 3 AND n > 500000")
     assert sorted(cluster.sql("SELECT * FROM v")) == sorted(cluster.sql("SELECT key, max(n) FROM t GROUP BY key"))
-    assert is_truncated(cluster, "v")
 
 
 def test_updates_of_the_rows_that_were_dropped_leave_no_state_and_no_cost_behind(launch):
