@@ -63,6 +63,10 @@ The first three were switched on in one build, in turn. A first form of the last
 - *Nobody reads an index with copies but its join.* The simulation reads every relation, and seven of 300 seeds saw rows three times. Such a read now takes only the first salt.
 - *The simulation's own samples would salt joins.* They did so in one commit of 300 seeds. Half of its views now come with skews.
 - *A truncation should follow the same rule.* That gave it a second stage from 8 workers on, to spread the few rows that it keeps. It has its own rule again.
+- *A join's salted side is worth the sums of its other side.* With 300 rows to sum for each key, a view of 1.5M rows took 12.6 s of processor time, and 1.8 unsalted. The sums now stay, unless they are of one row each.
+- *Equal rows are stored once, so they cost nothing to copy.* They were copied before they met: an `EXISTS` with 1.8M rows of the hot key took 4.6 s for 0.9, on only 32 salts.
+  They now count against salting, and those that come later are added up in each batch before they are copied.
+- *Each view can take its own samples.* With 200 views of two even keys, that cost the first worker 1.6 s in each round. A key that is found even is now sampled once in a round for each set of columns.
 
 ## What is left
 

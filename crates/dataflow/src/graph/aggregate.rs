@@ -298,8 +298,9 @@ impl Lowering<'_> {
         // The summed side keeps its join key, the group's keys that it can compute, and the columns that others need.
         let on = on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
         let other = self.lower(other);
-        // Sums leave a hot key few rows, but only on their own side.
-        if self.saltings_of(join, [side == 1, side == 0]).is_some() {
+        // Sums leave a hot key few rows, but only on their own side. Salting the other side gives them up, which is free only if
+        // there is one row to sum for each key. Otherwise each of those rows would meet all the hot key's.
+        if *strategy == JoinStrategy::ToOne && self.saltings_of(join, [side == 1, side == 0]).is_some() {
             return None;
         }
         let on = self.in_stored_order(on, &other, |pair| pair.1);

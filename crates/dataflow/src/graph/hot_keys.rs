@@ -11,7 +11,7 @@ use seamline_core::catalog::View;
 use seamline_core::cluster::Sample;
 use seamline_core::index::Index;
 use seamline_core::respread::Respread;
-use seamline_core::skew::{Deal, Reader, Salting, Skew};
+use seamline_core::skew::{Deal, Reader, Salting, Site, Skew};
 use seamline_core::statistics::SampledKeys;
 use seamline_core::{Catalog, Changes, Partition, RelationId};
 
@@ -80,11 +80,13 @@ pub async fn find_hot_keys<F>(
 }
 
 /// What a ready view is to be built again with, if anything. The keys that it was built for stay hot, so no two choices can alternate.
+/// The sites that turn out to be `even` are noted there, and other views of the same commit take no samples for them.
 pub async fn find_later_hot_keys<F>(
     catalog: &Catalog,
     id: RelationId,
     (host, workers): (&Host, usize),
     sample: impl Fn(RelationId, Vec<usize>) -> F,
+    even: &mut Vec<(Site, Index)>,
 ) -> Option<Respread>
 where
     F: Future<Output = Option<Sample>>,
@@ -96,7 +98,14 @@ where
         if view.shares_indexes && !it.site.is_derived && has_index(catalog, &it.index, true) {
             continue;
         }
+        if even.iter().any(|(site, index)| (site, index) == (&it.site, &it.index)) {
+            continue;
+        }
         let measured = it.measure((host, workers), SHARES_TO_REBUILD, &sample).await;
+        // Whether any key is large doesn't depend on the view's filters or limit. Whether that pays does.
+        if measured.as_ref().is_none_or(|skew| skew.salting.hot.is_empty()) {
+            even.push((it.site, it.index));
+        }
         let Some(mut skew) = measured.filter(|skew| !skew.hottest.is_empty()) else { continue };
         match skews.iter_mut().find(|known| known.site == skew.site) {
             Some(known) if skew.is_met_by(known) => {}
@@ -174,7 +183,7 @@ impl Saltable {
                     other.relation_rows = (other_rows * other.rows.len() as f64 / sampled) as u64;
                 }
                 // A key that is hot on both sides would have more copies than it has rows to spread. Tests have fewer rows than salts.
-                let (copied, copies) = (self::rows_by_key(&other, &key), salts.min(host.tuning.batch_rows) as f64);
+                let (copied, copies) = (all_rows_by_key(&other, &key), salts.min(host.tuning.batch_rows) as f64);
                 let is_contested =
                     |key: &u32, of_key: &mut f64| copied.get(key).is_some_and(|it| it * copies >= *of_key);
                 contested.extend(rows_by_key.extract_if(.., is_contested).map(|(key, _)| key));
@@ -220,6 +229,15 @@ fn rows_by_key(Sample { rows, relation_rows, .. }: &Sample, key: &[usize]) -> BT
     let scale = (*relation_rows as f64 / rows.len() as f64).max(1.0);
     for ((key, _), count) in counts {
         *by_key.entry(key).or_default() += if count == 1 { scale } else { 1.0 };
+    }
+    by_key
+}
+
+/// The same with equal rows, as each of those may be copied before it meets the others.
+fn all_rows_by_key(Sample { rows, relation_rows, .. }: &Sample, key: &[usize]) -> BTreeMap<u32, f64> {
+    let (scale, mut by_key) = ((*relation_rows as f64 / rows.len() as f64).max(1.0), BTreeMap::new());
+    if !rows.is_empty() {
+        spread::long_hashes(&rows.project(key)).into_iter().for_each(|key| *by_key.entry(key).or_default() += scale);
     }
     by_key
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::Int32Type;
 use seamline_core::dictionary::decode;
 use seamline_core::skew::{Deal, Salting};
 use seamline_core::{Changes, Partition};
-use seamline_store::Layout;
+use seamline_store::{Layout, Sorted};
 
 /// More would use more workers, and cost more copies and searches.
 pub(crate) const KEYS: usize = 128;
@@ -80,7 +80,9 @@ pub(crate) fn salted(
         Deal::Copies => {
             let nulls = key.iter().filter_map(|&column| rows.columns[column].nulls());
             let hot = rows.filter(&nulls.fold(is_hot.values().clone(), |hot, nulls| &hot & nulls.inner()).into());
-            (Int32Array::from_value(0, rows.len()), Some(hot).filter(|hot| !hot.is_empty()))
+            // Equal rows are added up first. An `EXISTS` keeps only the key of what may be any number of rows.
+            let hot = (!hot.is_empty()).then(|| Sorted::new(&keyed_by_all(&hot), &hot, 1).changes().clone());
+            (Int32Array::from_value(0, rows.len()), hot.filter(|hot| !hot.is_empty()))
         }
     };
     rows.columns.push(Arc::new(first_salts));
@@ -109,4 +111,17 @@ fn with_each(rows: &Changes, keys: Range<usize>) -> Changes {
         .columns
         .push(Arc::new(Int32Array::from_iter_values(places.map(|place| (keys.start + place % count) as i32))));
     copies
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_rows_of_a_hot_key_are_copied_once_for_each_salt() {
+        let rows = Changes { columns: vec![Arc::new(Int32Array::from_value(7, 1000))], weights: vec![1; 1000].into() };
+        let salting = Salting { hot: long_hashes(&rows.slice(0..1)), salts: 32, deal: Deal::Copies };
+        let all = Changes::concat(&Vec::from_iter(salted(rows, &[0], &salting, 1 << 20)));
+        assert_eq!((all.len(), all.net_rows()), (1000 + 31, 1000 * 32));
+    }
 }

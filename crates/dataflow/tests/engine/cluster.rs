@@ -199,7 +199,22 @@ impl Cluster {
     /// What a view would now be built again with, likewise.
     pub async fn respread(&self, view: RelationId, workers: usize) -> Option<respread::Respread> {
         let sample = |relation, columns| self.sample(relation, columns);
-        seamline_dataflow::find_later_hot_keys(&self.catalog, view, (&self.network.hosts[0], workers), sample).await
+        let cluster = (&self.network.hosts[0], workers);
+        seamline_dataflow::find_later_hot_keys(&self.catalog, view, cluster, sample, &mut Vec::new()).await
+    }
+
+    /// How many samples it takes to ask that for all these views.
+    pub async fn samples_to_respread(&self, views: &[RelationId], workers: usize) -> usize {
+        let (count, mut even) = (std::cell::Cell::new(0), Vec::new());
+        let sample = |relation, columns| {
+            count.set(count.get() + 1);
+            self.sample(relation, columns)
+        };
+        for &view in views {
+            let cluster = (&self.network.hosts[0], workers);
+            seamline_dataflow::find_later_hot_keys(&self.catalog, view, cluster, sample, &mut even).await;
+        }
+        count.get()
     }
 
     async fn sample(&self, relation: RelationId, columns: Vec<usize>) -> Option<cluster::Sample> {

@@ -6,7 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::View;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, Ranking, SortKey};
 use seamline_dataflow::Tuning;
 use seamline_model::{Planner, Row, Shape};
 
@@ -132,6 +132,48 @@ fn a_join_is_not_salted_where_copies_would_be_wrong_or_many() {
             assert_eq!(hot_keys(&cluster, id), expected);
         }
         cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_join_is_not_salted_if_its_other_side_has_many_equal_rows_of_the_key() {
+    for_seeds(1, |seed| async move {
+        let (mut cluster, [facts, _]) = with_tables(seed, 30).await;
+        let (left, right) = (scan(facts), Box::new(Plan::Scan { relation: facts, columns: vec![1] }));
+        let (kind, strategy) = (JoinKind::Mark, JoinStrategy::ManyToMany);
+        let plan = Plan::Join { left, right, kind, on: vec![(1, 0)], condition: None, strategy };
+        let id = cluster.create_spread_view(plan, None, 24).await;
+        assert_eq!(hot_keys(&cluster, id), 0);
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_sum_of_several_rows_for_each_key_stays_ahead_of_a_join_whose_other_side_is_hot() {
+    for_seeds(1, |seed| async move {
+        let (mut cluster, [facts, names]) = with_tables(seed, 30).await;
+        for (strategy, expected) in [(JoinStrategy::ManyToMany, 0), (JoinStrategy::ToOne, 1)] {
+            let input = Box::new(join([facts, names], JoinKind::Inner, (1, 2), strategy));
+            let (keys, aggregates) = (vec![2], vec![Aggregate::Sum(Operand { column: 3, distinct: false })]);
+            let plan = Plan::Aggregate { input, keys, aggregates, has_small_groups: false };
+            let id = cluster.create_spread_view(plan, None, 24).await;
+            assert_eq!(hot_keys(&cluster, id), expected, "{strategy:?}");
+        }
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn views_of_the_same_even_key_are_watched_by_one_sample() {
+    for_seeds(1, |seed| async move {
+        let (mut cluster, [facts, _]) = with_tables(seed, 0).await;
+        let mut views = Vec::new();
+        for _ in 0..5 {
+            views.push(cluster.create_spread_view(top_two(facts), None, 24).await);
+        }
+        cluster.finish_backfills().await;
+        cluster.commit().await;
+        assert_eq!(cluster.samples_to_respread(&views, 24).await, 1);
     });
 }
 

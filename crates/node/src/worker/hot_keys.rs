@@ -46,8 +46,9 @@ impl Shared {
         let (commit, catalog, caller) = (&latest.commit, &*latest.catalog, self.calls.clone() as _);
         let sample =
             |of, columns| sample(&self.host, &caller, (commit, catalog), of, columns, SAMPLE_ROWS).map(Result::ok);
+        let (cluster, mut even) = ((&self.host, commit.members.len()), Vec::new());
         for (id, _) in catalog.iter().filter(|(id, _)| !commit.trailing.was_never_whole(*id)) {
-            let respread = find_later_hot_keys(catalog, id, (&self.host, commit.members.len()), sample).await;
+            let respread = find_later_hot_keys(catalog, id, cluster, sample, &mut even).await;
             commands.extend(respread.map(|it| Command::Respread(Box::new(it))));
             tokio::task::yield_now().await;
         }
