@@ -30,8 +30,8 @@ const COPIES_PER_FRAGMENT: usize = 3;
 #[derive(Default)]
 pub(super) struct Indexer {
     task: Option<BoxFuture<'static, Result<()>>>,
-    /// The arrangements whose indexes are still to take over from their rescans, as of the last commit.
-    awaited: BTreeSet<ArrangementId>,
+    /// The indexes that lacked most of their rows at the last commit, each with an arrangement whose rescans it is to take over.
+    awaited: Vec<(ArrangementId, Arc<Keyed>)>,
 }
 
 /// The segments that are to be copied into one index, and their traces, which hold their objects.
@@ -58,8 +58,12 @@ impl Indexer {
             let traces = Vec::from_iter(scanned.iter().map(|&id| state.trace(id)));
             let lacking = keyed.earn(host, &traces, columns.into_iter().collect());
             if has_room && rows(&lacking) >= batch_rows(host, &traces) {
-                self.awaited.extend(scanned.iter().filter(|_| !keyed.upkeep.lock().has_failed));
-                let price_rows = rows(&lacking).min(traces.iter().map(Trace::stored_rows).sum());
+                let all_rows = traces.iter().map(Trace::stored_rows).sum();
+                let price_rows = rows(&lacking).min(all_rows);
+                // That of a busy table always lacks some.
+                if price_rows > all_rows / 2 && !keyed.upkeep.lock().has_failed {
+                    self.awaited.extend(scanned.iter().map(|&id| (id, keyed.clone())));
+                }
                 let is_paid = keyed.upkeep.lock().credit_rows >= price_rows;
                 let segments = if is_paid && self.task.is_none() { keyed.spend(lacking) } else { Vec::new() };
                 jobs.extend((!segments.is_empty()).then(|| Job { keyed: keyed.clone(), segments, _traces: traces }));
@@ -80,9 +84,9 @@ impl Indexer {
         }
     }
 
-    /// Whether the rescans of an arrangement are about to end, without any other plan.
+    /// Whether the rescans of an arrangement since the last commit pay for an index that will end them, without any other plan.
     pub fn is_awaited(&self, scanned: ArrangementId) -> bool {
-        self.awaited.contains(&scanned)
+        self.awaited.iter().any(|(id, keyed)| *id == scanned && keyed.is_used.load(Relaxed))
     }
 }
 

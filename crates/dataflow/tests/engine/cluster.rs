@@ -65,6 +65,8 @@ pub struct Cluster {
     pub truncations: Vec<index::Truncation>,
     /// Whether a stage may begin at any moment of the one before.
     pub cuts_stages_short: bool,
+    /// The views that a worker has found to have outgrown their plans.
+    pub outgrown: Vec<RelationId>,
     /// The views that the next barrier sheds.
     pub shed: Vec<RelationId>,
     writes: Vec<(usize, Write)>,
@@ -117,6 +119,7 @@ impl Cluster {
             definitions: Vec::new(),
             trailing: BTreeMap::new(),
             rejoining: Vec::new(),
+            outgrown: Vec::new(),
             shed: Vec::new(),
             truncations: Vec::new(),
             cuts_stages_short: false,
@@ -429,6 +432,7 @@ impl Cluster {
         let mut sealed = try_join_all(running).await.unwrap();
         self.look_at_scans();
         let reports = Vec::from_iter(sealed.iter().map(|sealed| sealed.report.clone()));
+        self.outgrown.extend(reports.iter().flat_map(|report| &report.outgrown).map(|it| it.view));
         self.is_behind = reports.iter().flat_map(|report| &report.builds).any(|it| it.is_behind);
         self.trailing = reports[0].builds.iter().filter_map(|it| Some((it.view, it.overrun?))).collect();
         if commit {

@@ -208,3 +208,35 @@ fn a_change_to_a_busy_small_side_comes_to_cost_only_the_rows_that_it_matches() {
         assert!(later < 40, "{later}");
     });
 }
+
+#[test]
+fn an_index_that_nothing_pays_for_excuses_no_other_rescans() {
+    for_seeds(2, |seed| async move {
+        let mut cluster = Cluster::start(seed, 1, 4).await;
+        (cluster.tuning.batch_rows, cluster.tuning.sizes.block_bytes) = (7, 600);
+        cluster.restart(1).await;
+        let [facts, resting, busy] = [600, 200, 200].map(|rows| {
+            let table = cluster.create_table(2, &[0]);
+            cluster.put(table, (0..rows).map(|key| (vec![Some(key), Some(key % 200)], false)).collect());
+            table
+        });
+        let join = |left: Plan, table| Plan::Join {
+            on: vec![(1, 0)],
+            left: Box::new(left),
+            right: scan(table),
+            kind: JoinKind::Inner,
+            condition: None,
+            strategy: JoinStrategy::Broadcast,
+        };
+        // The second key is computed from the first join's columns, so no index can have it.
+        let keyed = Plan::Project(Box::new(join(*scan(facts), resting)), vec![Expr::Column(0), Op::Slow(1).of(&[3])]);
+        let view = cluster.create_view(join(keyed, busy), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        for (table, value) in [resting].into_iter().chain([busy; 5]).zip(1000..) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.put(table, vec![(vec![Some(5), Some(value)], false)]);
+            cluster.commit().await;
+        }
+        assert!(cluster.outgrown.contains(&view));
+    });
+}
