@@ -27,7 +27,8 @@ took the workers 6.8, 5.4 and 5.3 s, against 5.0, 4.1 and 4.1 before; about a te
 
 **A key that comes from an earlier join** is followed back through that join's small side (`dataflow/operator/snowflake`). Such a change used to take every row of the large side through all transforms.
 
-The limit of 200 ms in two epochs running is gone. Rent is still counted, but not while an index is on its way.
+The limit of 200 ms in two epochs running is gone. Rent is still counted, but not while the rescans pay for an index that lacks most of its rows.
+At first it was waived for any index that lacked a batch of rows. One change to a small side that then rested thus excused all other rescans of that table for good.
 
 ## Figures
 
@@ -49,4 +50,4 @@ One run each, on a machine with two to three times as many runnable threads as c
 - A search walks the list of the table's segments, and reads a page of each fragment for each key. Both grow with the table, by one entry for some 50,000 rows and one page for about a million.
 - A key with many rows costs them all. Only rent moves such a view to sums by the join key.
 - A key that is computed from an earlier join's columns, or that can fail, is still rescanned. The small side between two joins is scanned whole.
-- Indexes take the disk cache's free room, and are not built once that is full.
+- Indexes take the disk cache's free room, and are not built once that is full. They are evicted first: as the objects used last, they would otherwise push out a growing table's own rows.

@@ -7,6 +7,7 @@
 //!
 //! An object is *hot* while epochs use it, and else *cold*. Cold objects have the free room, or an eighth of the cache if that is
 //! more, and beyond it evict only each other. So no backfill or query, however much it reads, makes epochs wait for the bucket.
+//! Nor does a *local* object, which only saves work: it goes before any other hot one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -282,7 +283,7 @@ impl DiskCache {
             index.objects.iter().filter(|(_, it)| it.bytes > 0).partition(|(_, it)| it.hot_until > index.sweeps);
         let victim = match cold.iter().map(|(_, it)| it.bytes).sum::<u64>() > self.capacity_bytes / COLD_PART {
             true => cold.into_iter().min_by_key(|(_, it)| it.last_use),
-            false => hot.into_iter().min_by_key(|(_, it)| it.last_hot_use),
+            false => hot.into_iter().min_by_key(|(name, it)| (!is_local(**name), it.last_hot_use)),
         };
         victim.map(|(name, _)| *name)
     }
@@ -316,6 +317,10 @@ impl Index {
         (object.last_hot_use, object.hot_until) = (object.last_use, hot_until);
         object
     }
+}
+
+fn is_local(name: ObjectName) -> bool {
+    (name.generation, name.writer) == (Generation(0), LOCAL_WRITER)
 }
 
 /// Whether there is a blocking pool to use. Tests and the simulation have one thread, where a second would be a source of chance.
@@ -425,6 +430,15 @@ mod tests {
         let mut found = vec![None; 3];
         read.verify_into(&mut found);
         assert_eq!(found, [Some(Bytes::from(vec![7; 100])), None, None]);
+    }
+
+    #[test]
+    fn a_local_object_gives_way_to_those_of_the_bucket_however_lately_it_was_used() {
+        let cache = DiskCache::open(None, 8).unwrap();
+        add(&cache, 10..16, true);
+        let (local, _spared) = cache.new_local_object();
+        cache.make_room(local, 2);
+        assert_eq!(add(&cache, 16..18, true), Vec::from_iter(10..18));
     }
 
     #[test]
