@@ -83,6 +83,9 @@ Another quarter of the seeds from 3,000,000 mostly join a relation with itself b
 changes to two broadcast inputs are each joined with the other; now one such seed in five does. `plant` first requires the seeds to pass with no mistake: a real
 bug had once "caught" two.
 
+Seeds from 3,900,000 to 4,000,000 have [pages](pages.md). A page has eight rows at least, so their tables are five times as large, and all their workers have a disk cache and 4 KiB of memory cache.
+The mistake planted for them is `key_ends_with_its_first_page`.
+
 ## Relations that change under their readers
 
 Seeds from 5,000,000 send what the gateway and the connectors would for the statements below, while views backfill, trail and start from

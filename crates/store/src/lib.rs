@@ -41,7 +41,7 @@ pub use batch::loose::Loose;
 pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use batch::truncator::{Mark, Truncator};
-pub use block::Block;
+pub use block::{Block, Paging};
 pub use bucket::{
     Bucket, FailedRead, Note, RequestTimes, create_folder, folder_at, forget_store, refreshing_credentials,
     sync_with_parent,

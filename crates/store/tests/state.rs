@@ -36,6 +36,7 @@ fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
     let sizes = Sizes {
         block_bytes: 2_000,
         packed_block_bytes: 100,
+        paging: Default::default(),
         object_bytes: 5_000,
         flush_bytes: 5_000,
         small_merge_rows: 500,

@@ -11,7 +11,7 @@ use seamline_core::{Addresses, SqlState};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
-use seamline_store::{Bucket, Sizes, Store};
+use seamline_store::{Bucket, Paging, Sizes, Store};
 use tokio::task::JoinHandle;
 
 use crate::clients::{LONG_STALL, Session, Task};
@@ -61,6 +61,9 @@ impl Shape {
             wide_fan_in: 4,
             ..Sizes::default()
         };
+        let paging = Paging { page_bytes: 1, max_overhead: 16.0 };
+        let paged = Sizes { block_bytes: 2_400, packed_block_bytes: 300, paging, ..sizes };
+        let sizes = if HAS_PAGES.load(Ordering::Relaxed) { paged } else { sizes };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
         let (sort_rows, search_rows, batch_bytes) = (batch_rows, batch_rows as u64, batch_rows * 32);
         let tuning = Tuning {
@@ -133,7 +136,7 @@ impl Cluster {
             shape,
             running: BTreeMap::new(),
             restarts,
-            disks: Disks::random(),
+            disks: Disks::random(HAS_PAGES.load(Ordering::Relaxed)),
             next_damage_at: Duration::ZERO,
         }
     }
@@ -306,6 +309,8 @@ impl Cluster {
 
 /// Whether the seed limits views' processor time. Each reading of that then takes 10 µs, so that all views have some.
 pub static LIMITS_CPU: AtomicBool = AtomicBool::new(false);
+/// Whether the seed is to have blocks in pages. A page has eight rows at least, so its tables are larger.
+pub static HAS_PAGES: AtomicBool = AtomicBool::new(false);
 static IS_WORK_FREE: AtomicBool = AtomicBool::new(false);
 
 /// From now on, no view has a reason to trail.

@@ -21,6 +21,7 @@
 //! with a slow worker and the loss of a zone. In those that are also in [`FAIL_SLOW`], its processor, its uploads or its links are
 //! slow, after those of all workers have been. In those in [`MOST_AIL`], all workers but one fail their pings, or turn slow.
 //! In the seeds in [`LIMITED`], all work takes a little processor time, and views now and then get a `view_cpu_limit`.
+//! Those in [`PAGED`] have larger tables, and workers with a disk cache and hardly any memory, which store blocks in pages.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -49,6 +50,7 @@ use tracing_subscriber::prelude::*;
 const GOVERNED: u64 = 1_000_000;
 const EXTENDED: u64 = 2_000_000;
 const AIMED: u64 = 3_000_000;
+const PAGED: Range<u64> = 3_900_000..4_000_000;
 const PARTIAL: u64 = 4_000_000;
 const EVOLVING: u64 = 5_000_000;
 const ZONED: Range<u64> = 6_000_000..7_000_000;
@@ -114,6 +116,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     cluster::LIMITS_CPU.store(LIMITED.contains(&seed), Ordering::Relaxed);
+    cluster::HAS_PAGES.store(PAGED.contains(&seed), Ordering::Relaxed);
     scenario::run(scenario::Variant {
         is_upgraded: seed >= UPGRADED,
         is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),

@@ -52,6 +52,8 @@ marks! {
 
     CpuLimited TrailedForOwnerLimit
 
+    PagesRead
+
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 
@@ -137,6 +139,7 @@ pub struct FromLog(pub fn(&str));
 
 impl<S: Subscriber> Layer<S> for FromLog {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        Mark::PagesRead.hit_if(event.metadata().name() == "pages");
         if *event.metadata().level() <= Level::INFO {
             let is_warning = *event.metadata().level() == Level::WARN;
             event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {

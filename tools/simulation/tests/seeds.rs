@@ -81,6 +81,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let limited = String::from_utf8(simulate(&["8900000..8900030"]).stdout).unwrap();
     let is_only_limited = |line: &&str| is_among(ONLY_LIMITED, line);
     let lines = lines.filter(|line| !is_only_limited(line)).chain(limited.lines().filter(is_only_limited));
+    let paged = String::from_utf8(simulate(&["3900000..3900030"]).stdout).unwrap();
+    let is_only_paged = |line: &&str| line.ends_with(" PagesRead");
+    let lines = lines.filter(|line| !is_only_paged(line)).chain(paged.lines().filter(is_only_paged));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));

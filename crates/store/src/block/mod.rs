@@ -34,6 +34,7 @@ use smallvec::SmallVec;
 
 use self::padding::Padding;
 pub(crate) use self::pages::Paged;
+pub use self::pages::Paging;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted, unpack_to_repack};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, StringPlanes};

@@ -16,12 +16,30 @@ use super::{Block, Encoding, FOOTER_LENGTH_BITS, Footer, PackedColumn, Size};
 
 /// The version with which a block in pages ends.
 pub(super) const VERSION: u32 = 1;
-/// About the bytes of rows in a page.
-const PAGE_BYTES: usize = 3840;
-/// Pages add at most one part in this many to a block. Each has a footer, and the entries of dictionaries that it uses.
-const OVERHEAD_DIVISOR: usize = 8;
 /// The place of a piece that is only a page's. No block in pages is as long.
 const NOWHERE: u16 = u16::MAX;
+
+/// How blocks are cut into pages.
+#[derive(Clone, Copy, Debug)]
+pub struct Paging {
+    /// About the bytes of rows in a page.
+    pub page_bytes: usize,
+    /// The most that pages add to a block, as a share of it. Each has a footer, and the entries of dictionaries that it uses.
+    pub max_overhead: f64,
+}
+
+impl Default for Paging {
+    fn default() -> Self {
+        Self { page_bytes: 3840, max_overhead: 0.125 }
+    }
+}
+
+impl Paging {
+    /// The most that pages add to a block of so many `bytes`.
+    pub(crate) fn overhead_bytes(self, bytes: usize) -> usize {
+        (bytes as f64 * self.max_overhead) as usize
+    }
+}
 
 /// The stored form of a block in pages.
 pub(crate) struct Paged {
@@ -32,10 +50,10 @@ pub(crate) struct Paged {
 
 impl Block {
     /// The block in two pages or more, unless it is too small or too large for that, or they would take too much room.
-    pub(crate) fn paged(&self) -> Option<Paged> {
+    pub(crate) fn paged(&self, paging: Paging) -> Option<Paged> {
         let len = Some(self.bytes().len()).filter(|&len| len < NOWHERE.into())?;
-        let (max_overhead, footer_bytes) = (len / OVERHEAD_DIVISOR, len - self.footer_start());
-        let most = (len / PAGE_BYTES).min(self.rows() / 8).min(max_overhead / (footer_bytes * 3 / 2));
+        let (max_overhead, footer_bytes) = (paging.overhead_bytes(len), len - self.footer_start());
+        let most = (len / paging.page_bytes).min(self.rows() / 8).min(max_overhead / (footer_bytes * 3 / 2));
         let counts = std::iter::successors(Some(most), |count| Some(count / 2)).take_while(|&count| count > 1);
         let paged = counts.map(|count| self.in_pages(count)).find(|it| it.bytes.len() <= len + max_overhead)?;
         // It would lack an entry of a dictionary that no row has.
@@ -50,7 +68,7 @@ impl Block {
 
     fn in_pages(&self, count: usize) -> Paged {
         let (whole, step) = (&self.bytes()[..], self.rows().div_ceil(count).next_multiple_of(8));
-        let mut bytes = Vec::with_capacity(whole.len() + whole.len() / OVERHEAD_DIVISOR);
+        let mut bytes = Vec::with_capacity(whole.len() + Paging::default().overhead_bytes(whole.len()));
         let (mut pages, mut pieces) = (Vec::new(), vec![whole.len()]);
         for first in (0..self.rows()).step_by(step) {
             let start = bytes.len();
@@ -148,7 +166,7 @@ mod tests {
             let layout = Layout::new(columns.iter().map(|it| it.data_type().clone()).collect(), &[0], &[]);
             let weights = (0..rows).map(|row| [1, -1, 3][row as usize % 3]).collect();
             let sorted = Sorted::new(&layout, &Changes { columns, weights }, 5);
-            let Paged { bytes, pages } = Block::pack(&sorted).paged().unwrap();
+            let Paged { bytes, pages } = Block::pack(&sorted).paged(Paging::default()).unwrap();
             for (first, place) in pages {
                 let page = Block::open(Bytes::copy_from_slice(&bytes[place])).unwrap();
                 page.check_strings().unwrap();

@@ -168,7 +168,10 @@ impl<'a> Search<'a> {
         }
         let pages = index.route_to_pages((segment, &route), &self.places, self.hashes.get().expect("it was routed"));
         match pages.filter(|_| self.store.disk.is_noted(address.extent)) {
-            Some(pages) => pages.into_iter().for_each(|(page, keys)| self.visit(page, run, entry, keys)),
+            Some(pages) => {
+                tracing::trace!(name: "pages", count = pages.len(), "a lookup reads pages of a block");
+                pages.into_iter().for_each(|(page, keys)| self.visit(page, run, entry, keys));
+            }
             None => self.missing.push((address, run, entry, route.keys)),
         }
     }

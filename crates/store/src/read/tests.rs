@@ -60,7 +60,11 @@ async fn stored(store: &Store, rows: &(Layout, Sorted), segment_rows: usize, blo
     stored_as(store, rows, (segment_rows, block_bytes), |segment, _| segment).await
 }
 
-/// The same, with something done to each segment first.
+fn in_pages(segment: Segment, layout: &Layout) -> Segment {
+    segment.in_pages(layout, Default::default())
+}
+
+/// Like [`stored`], with something done to each segment first.
 async fn stored_as(
     store: &Store,
     (layout, sorted): &(Layout, Sorted),
@@ -492,6 +496,16 @@ fn a_segment_is_stored_as_it_always_was() {
     assert_eq!(stored.extent.checksum, 1_611_120_850, "raise the version, unless only a choice of encodings changed");
 }
 
+#[test]
+fn a_segment_in_pages_is_stored_as_it_always_was() {
+    let (layout, sorted) = rows(URLS, &Vec::from_iter(0..5_000), 2);
+    let whole = Segment::pack(&layout, &sorted, 30 << 10, true).unwrap();
+    let (whole_bytes, paged) = (whole.stored_bytes(), in_pages(whole, &layout));
+    assert!(paged.stored_bytes() > whole_bytes, "it has no pages");
+    let (stored, _) = paged.append_to(ObjectName::new(Generation(1), 0, 0), &mut Vec::new());
+    assert_eq!(stored.extent.checksum, 3_209_854_904, "raise the version, unless only a choice of encodings changed");
+}
+
 #[tokio::test]
 async fn texts_that_are_merged_by_their_codes_are_stored_like_any_others() {
     let labels: Keys = |numbers| {
@@ -586,7 +600,7 @@ async fn pages_give_the_same_rows_as_one_block_in_memory_whatever_their_keys_and
     for (keys, distinct) in AWKWARD.into_iter().chain([PLAIN, URLS]).flat_map(|it| [20, 50_000].map(|n| (it, n))) {
         let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
         let all = rows(keys, &Vec::from_iter((0..20_000).map(|_| rng.random_range(-distinct..distinct))), 4);
-        let trace = stored_as(&start(&bucket, folder.path()), &all, (12_000, 30 << 10), Segment::in_pages).await;
+        let trace = stored_as(&start(&bucket, folder.path()), &all, (12_000, 30 << 10), in_pages).await;
         let plain = trace.blank().with(&all.1);
         for (round, count) in [1, 1, 2, 5, 5, 30, 300, 5, 5].into_iter().enumerate() {
             let store = start(&bucket, folder.path());
@@ -620,7 +634,7 @@ async fn a_cold_key_costs_one_page_and_pages_add_under_a_tenth_to_what_is_stored
     let (bucket, folder) = (bucket(), tempfile::tempdir().unwrap());
     let (store, all) = (start(&bucket, folder.path()), rows(PLAIN, &Vec::from_iter(0..200_000), 5));
     let whole = stored(&store, &all, 200_000, 30 << 10).await;
-    let trace = stored_as(&store, &all, (200_000, 30 << 10), Segment::in_pages).await;
+    let trace = stored_as(&store, &all, (200_000, 30 << 10), in_pages).await;
     assert!(trace.bytes_in_bucket() < whole.bytes_in_bucket() / 10 * 11);
 
     let (store, key) = (start(&bucket, folder.path()), |row: usize| all.1.slice(row..row + 1).keys(&all.0));

@@ -7,7 +7,7 @@ use seamline_core::{Extent, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::{Address, Stored};
-use crate::block::{Paged, Size};
+use crate::block::{Paged, Paging, Size};
 use crate::order::gallop;
 use crate::{Block, Key, Layout, Rows};
 
@@ -18,8 +18,8 @@ const MIN_FILTER_BITS_PER_KEY: usize = 8;
 const MAX_FILTER_BITS_PER_KEY: usize = 16;
 /// Between those, the filter has a bit for this many bytes of its blocks, and so adds about 1% to them.
 const BYTES_PER_FILTER_BIT: usize = 12;
-/// A block's list of pages takes one part in this many of the block at most. Long keys would otherwise crowd out the filters.
-const MAX_PAGE_LIST_DIVISOR: usize = 32;
+/// A block's list of pages takes at most one part in this many of what those may add to it. Long keys would otherwise crowd out the filters.
+const MAX_PAGE_LIST_DIVISOR: usize = 4;
 /// What an index with lists of pages begins with. Any other begins with its number of blocks.
 const HAS_PAGES: u8 = 0;
 
@@ -77,10 +77,16 @@ impl Index {
     }
 
     /// Cuts those of its `blocks` into pages that can be. Returns the stored form of each of those, with its checksum.
-    pub(super) fn cut_into_pages(&mut self, layout: &Layout, blocks: &[(Block, u32)]) -> Vec<Option<(Vec<u8>, u32)>> {
+    pub(super) fn cut_into_pages(
+        &mut self,
+        layout: &Layout,
+        blocks: &[(Block, u32)],
+        paging: Paging,
+    ) -> Vec<Option<(Vec<u8>, u32)>> {
         let (mut stored, mut end) = (Vec::new(), 0);
         for ((block, _), handle) in blocks.iter().zip(&mut self.blocks) {
-            let paged = block.paged().and_then(|paged| Some((page_list(layout, block, &paged)?, paged.bytes)));
+            let paged =
+                block.paged(paging).and_then(|paged| Some((page_list(layout, block, &paged, paging)?, paged.bytes)));
             end += paged.as_ref().map_or(block.bytes().len(), |(_, bytes)| bytes.len());
             handle.end = end.try_into().expect("a segment below 4 GiB");
             stored.push(paged.map(|(list, bytes)| {
@@ -239,14 +245,16 @@ pub(super) fn separator(last: &Key, first: &Key) -> Key {
 }
 
 /// The encoded [`PageList`] of a `block`, unless that would be too long.
-fn page_list(layout: &Layout, block: &Block, Paged { bytes, pages }: &Paged) -> Option<Vec<u8>> {
+fn page_list(layout: &Layout, block: &Block, Paged { bytes, pages }: &Paged, paging: Paging) -> Option<Vec<u8>> {
     let columns = block.columns(layout.order());
     let place = |row| Some(columns.key(block.partitions().find(|(_, rows)| row < rows.end)?.0, row));
     let separators = pages[1..].iter().map(|&(first, _)| Some(separator(&place(first - 1)?, &place(first)?)));
     let handle =
         |(_, page): &(_, Range<usize>)| (page.len() as u32, crc32fast::hash(&bytes[page.clone()]).to_le_bytes());
     let list: PageList = (pages.iter().map(handle).collect(), separators.collect::<Option<_>>()?);
-    postcard::to_stdvec(&list).ok().filter(|list| list.len() <= bytes.len() / MAX_PAGE_LIST_DIVISOR)
+    postcard::to_stdvec(&list)
+        .ok()
+        .filter(|list| list.len() <= paging.overhead_bytes(bytes.len()) / MAX_PAGE_LIST_DIVISOR)
 }
 
 /// The high bits of a key's hash choose its partition, so they are nearly the same throughout a segment. The filter

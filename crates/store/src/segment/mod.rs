@@ -21,7 +21,7 @@ use seamline_core::{Extent, ObjectName, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::index::{Index, Route};
-use crate::block::Size;
+use crate::block::{Paging, Size};
 use crate::{Block, Key, Layout, Sorted};
 
 /// How much smaller rows are taken to become when packed, until the first block has shown it. With any more, a first block of
@@ -101,9 +101,10 @@ impl Segment {
 
     /// The same with its blocks cut into pages, if it has an index to list them in. A lookup then reads an eighth as much from the disk.
     /// It costs a few percent in bytes, in writing and in scans from the disk, and nothing once a block is in memory.
-    pub fn in_pages(mut self, layout: &Layout) -> Self {
+    pub fn in_pages(mut self, layout: &Layout, paging: Paging) -> Self {
         if let Some((index, encoded)) = &mut self.index {
-            self.paged = Arc::get_mut(index).expect("it is not yet stored").cut_into_pages(layout, &self.blocks);
+            self.paged =
+                Arc::get_mut(index).expect("it is not yet stored").cut_into_pages(layout, &self.blocks, paging);
             *encoded = index.encode();
         }
         self

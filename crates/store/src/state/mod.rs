@@ -55,6 +55,8 @@ pub struct Sizes {
     pub block_bytes: usize,
     /// The size of a block of a segment, which is the unit of reading and caching, once it is packed.
     pub packed_block_bytes: usize,
+    /// The parts of a block that a lookup reads by themselves, if the worker has more state than memory.
+    pub paging: crate::Paging,
     /// An object is closed once it has this much.
     pub object_bytes: usize,
     /// Runs in memory are flushed before their commit if they come to this much.
@@ -75,6 +77,7 @@ impl Default for Sizes {
             block_bytes: 2 << 20,
             // Blocks vary a little, and most should fit an allocation of 32 KiB.
             packed_block_bytes: 30 << 10,
+            paging: Default::default(),
             object_bytes: 16 << 20,
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,

@@ -204,7 +204,7 @@ impl Writer<'_> {
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let pool = Pool::current();
         let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
-        let Sizes { block_bytes: segment_bytes, flush_bytes, .. } = self.objects.sizes;
+        let Sizes { block_bytes: segment_bytes, flush_bytes, paging, .. } = self.objects.sizes;
         let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
         for (index, Input { trace, mut range, is_probed, is_truncated }) in parts.into_iter().enumerate() {
@@ -273,8 +273,9 @@ impl Writer<'_> {
                     (None, None) => Segment::pack(&layout, &page.to_repack(), block_bytes, is_probed),
                 };
                 let paged_layout = (is_beyond_memory && is_probed).then(|| trace.layout.clone());
-                let merge =
-                    move || merge().map(|segment| paged_layout.as_deref().into_iter().fold(segment, Segment::in_pages));
+                let merge = move || {
+                    merge().map(|segment| paged_layout.iter().fold(segment, |it, layout| it.in_pages(layout, paging)))
+                };
                 let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
                 let merge =
                     async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };

@@ -1,5 +1,6 @@
 //! Streams and statements.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 
 use super::{Session, is_refusal, random_value};
 use crate::audit::ledger::{Batch, Fate, PRODUCERS, Table};
+use crate::cluster::HAS_PAGES;
 use crate::dice;
 use crate::marks::Mark;
 
@@ -165,10 +167,11 @@ impl Session {
 
 /// The first batch loads the table. Later ones insert, update and delete all over it, and above its highest key.
 fn random_batch(producer: usize, offset: usize, columns: &[Column]) -> Batch {
-    let (table, keys) = (PRODUCERS[producer], 16 + offset as i64 / 3);
+    let growth = if HAS_PAGES.load(Ordering::Relaxed) { 5 } else { 1 };
+    let (table, keys) = (PRODUCERS[producer], 16 * growth + offset as i64 / 3);
     let count = match table {
         Table::Heap => 1,
-        _ if offset == 1 => dice::within(4..30),
+        _ if offset == 1 => growth * dice::within(4..30),
         _ => dice::pick(&[1, 3, 8]),
     };
     let row = |_| {

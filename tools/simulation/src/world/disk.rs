@@ -24,9 +24,9 @@ pub enum Disks {
 }
 
 impl Disks {
-    pub fn random() -> Self {
+    pub fn random(is_roomy: bool) -> Self {
         let folder = || tempfile::tempdir().expect("a temporary folder");
-        match dice::within(0..10) {
+        match if is_roomy { 0 } else { dice::within(0..10) } {
             0 => Self::Roomy(folder()),
             1 => Self::Cramped(folder()),
             _ => Self::Absent,
