@@ -14,7 +14,7 @@ use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
 use seamline_store::{Bucket, Paging, Sizes, Store};
 use tokio::task::JoinHandle;
 
-use crate::clients::{LONG_STALL, Session, Task};
+use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
@@ -309,8 +309,6 @@ impl Cluster {
 
 /// Whether the seed limits views' processor time. Each reading of that then takes 10 µs, so that all views have some.
 pub static LIMITS_CPU: AtomicBool = AtomicBool::new(false);
-/// Whether the seed is to have blocks in pages. A page has eight rows at least, so its tables are larger.
-pub static HAS_PAGES: AtomicBool = AtomicBool::new(false);
 static IS_WORK_FREE: AtomicBool = AtomicBool::new(false);
 
 /// From now on, no view has a reason to trail.

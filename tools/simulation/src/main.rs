@@ -116,7 +116,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     dice::seed(seed);
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     cluster::LIMITS_CPU.store(LIMITED.contains(&seed), Ordering::Relaxed);
-    cluster::HAS_PAGES.store(PAGED.contains(&seed), Ordering::Relaxed);
+    clients::HAS_PAGES.store(PAGED.contains(&seed), Ordering::Relaxed);
     scenario::run(scenario::Variant {
         is_upgraded: seed >= UPGRADED,
         is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),

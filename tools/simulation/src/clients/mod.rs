@@ -14,6 +14,7 @@ use seamline_node::Worker;
 
 pub use self::define::FAVOURS_JOINS;
 pub use self::evolve::LONG_STALL;
+pub use self::write::HAS_PAGES;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::Name;

@@ -1,6 +1,6 @@
 //! Streams and statements.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -17,9 +17,11 @@ use tokio::time::sleep;
 
 use super::{Session, is_refusal, random_value};
 use crate::audit::ledger::{Batch, Fate, PRODUCERS, Table};
-use crate::cluster::HAS_PAGES;
 use crate::dice;
 use crate::marks::Mark;
+
+/// Whether the seed is to have blocks in pages. A page has eight rows at least, so its tables are larger.
+pub static HAS_PAGES: AtomicBool = AtomicBool::new(false);
 
 impl Session {
     /// Opens a stream, which may fence another session's, and sends from about the last acknowledged offset.
