@@ -11,10 +11,10 @@ use seamline_core::{Addresses, SqlState};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
-use seamline_store::{Bucket, Sizes, Store};
+use seamline_store::{Bucket, Paging, Sizes, Store};
 use tokio::task::JoinHandle;
 
-use crate::clients::{LONG_STALL, Session, Task};
+use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
@@ -61,6 +61,9 @@ impl Shape {
             wide_fan_in: 4,
             ..Sizes::default()
         };
+        let paging = Paging { page_bytes: 1, max_overhead: 16.0 };
+        let paged = Sizes { block_bytes: 2_400, packed_block_bytes: 300, paging, ..sizes };
+        let sizes = if HAS_PAGES.load(Ordering::Relaxed) { paged } else { sizes };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
         let (sort_rows, search_rows, batch_bytes) = (batch_rows, batch_rows as u64, batch_rows * 32);
         let tuning = Tuning {
@@ -133,7 +136,7 @@ impl Cluster {
             shape,
             running: BTreeMap::new(),
             restarts,
-            disks: Disks::random(),
+            disks: Disks::random(HAS_PAGES.load(Ordering::Relaxed)),
             next_damage_at: Duration::ZERO,
         }
     }

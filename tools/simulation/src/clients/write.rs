@@ -1,5 +1,6 @@
 //! Streams and statements.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -18,6 +19,9 @@ use super::{Session, is_refusal, random_value};
 use crate::audit::ledger::{Batch, Fate, PRODUCERS, Table};
 use crate::dice;
 use crate::marks::Mark;
+
+/// Whether the seed is to have blocks in pages. A page has eight rows at least, so its tables are larger.
+pub static HAS_PAGES: AtomicBool = AtomicBool::new(false);
 
 impl Session {
     /// Opens a stream, which may fence another session's, and sends from about the last acknowledged offset.
@@ -165,10 +169,11 @@ impl Session {
 
 /// The first batch loads the table. Later ones insert, update and delete all over it, and above its highest key.
 fn random_batch(producer: usize, offset: usize, columns: &[Column]) -> Batch {
-    let (table, keys) = (PRODUCERS[producer], 16 + offset as i64 / 3);
+    let growth = if HAS_PAGES.load(Ordering::Relaxed) { 5 } else { 1 };
+    let (table, keys) = (PRODUCERS[producer], 16 * growth + offset as i64 / 3);
     let count = match table {
         Table::Heap => 1,
-        _ if offset == 1 => dice::within(4..30),
+        _ if offset == 1 => growth * dice::within(4..30),
         _ => dice::pick(&[1, 3, 8]),
     };
     let row = |_| {
