@@ -28,7 +28,15 @@ The catalog doesn't show whether messages had schemas. To withhold every nullabl
 
 At first it read only each partition's last 1,000 offsets, before the table went on. That missed a producer whose settings were corrected longer ago. Now it reads all that the table has, which may take long, and so the table goes on meanwhile.
 If a partition has been trimmed, each doubt that a lost message could have raised counts. For defaults that would be every nullable column of most tables, so a remaining schema without a default clears its column:
-a false value would then take both a change of the converter and a dropped default. A store that format 31 has already checked is not checked again, as its offsets don't say which rows are older.
+a false value would then take both a change of the converter and a dropped default.
+
+Testing then changed four things:
+
+- False defaults stayed readable during that long read. Now the nullable columns of `debezium-json` tables are withheld until it ends, unless `replace_null_with_default` is `false`. That costs ordinary tables the time of one read of their topic.
+  The catalog can't tell flattened events from any other JSON, and to withhold every Kafka table seemed too dear. For those, the last 1,000 offsets are read first again.
+- The read dropped headers, which may be all that shows Debezium in flattened events. Format 31 [had that too](bugs/upgrade-check-ignored-headers.md).
+- A store of format 31 is checked again. Nothing in it says whether a table is older, so the check must pass any table that format 31 has read rightly. Hence expired messages and nulls don't count, and no column is withheld meanwhile.
+- For the same reason, a doubt ends when a later message replaces its row. Sending rejected rows again is the documented remedy, and would otherwise have left a healthy column withheld.
 
 Under `on_error = 'skip'`, each doubtful row left a reject at first: 400,000 for 400,000 rows without schemas. Now a reader leaves one for each doubt and column, which it remembers only in memory.
 A value inside a JSON string was at first exempt from every doubt, but the whole string may be a default.

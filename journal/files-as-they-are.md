@@ -42,3 +42,11 @@ Four changes lie between the two builds. They were not timed apart, but the firs
 What stands in the way for nested JSON: a nested value is scanned twice, to find its end and then to build it. No function takes over 8% of the profile.
 
 Of 49 variants of one file of JSON Lines, 31 gave the same rows, 7 gave the rows that their change called for, and 11 were refused with their line or their form. `NaN` without quotes and lines that end in a lone CR are among those.
+
+## What testing found
+
+All three were silent:
+
+- JSON's `1701011201`, which is seconds since 1970, became a day of the year 170101, as SQL reads those digits. pandas' durations in milliseconds became seconds. A number is now refused for any date, time or interval.
+- Beneath `day=5/`, a file with the header `id,day` went into `(id, day, note)` with its days as the notes. A header that names a folder's column now shows that the file has it.
+- In a table with the columns `t` and `"T"`, a Parquet file that lacked one gave it the other's values.

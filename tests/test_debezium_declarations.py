@@ -7,7 +7,7 @@ import pytest
 from harness import outcome, patiently, refused, until
 from harness.debezium import INT, TEXT, Debezium, struct
 from harness.kafka import Topic
-from harness.releases import release_of_format_30
+from harness.releases import release_of_format_30, release_of_format_31
 
 DURATION = {"type": "int64", "name": "io.debezium.time.MicroDuration"}
 ISO_INTERVAL = {"type": "string", "name": "io.debezium.time.Interval"}
@@ -73,10 +73,20 @@ def test_an_interval_as_a_number_needs_its_column_named(cluster, mock, format, t
     assert cluster.value("SELECT v::interval FROM t") == timedelta(microseconds=MONTH_MICROS)
 
 
-def is_withheld(cluster, reason=""):
+def is_withheld(cluster, reason="", column="v"):
     with cluster.connect() as connection:
-        read = outcome(connection, "SELECT v FROM t")
+        read = outcome(connection, f"SELECT {column} FROM t")
     return read.sqlstate == "55000" and reason in read.message
+
+
+def await_check(cluster, column="v"):
+    patiently(cluster.sql, "FLUSH")
+    until(lambda: not is_withheld(cluster, "is being checked", column), "the column has been checked")
+
+
+def set_brokers_up(mock, is_up):
+    for broker in 1, 2, 3:
+        mock.set_up(broker, is_up)
 
 
 @pytest.mark.parametrize(
@@ -112,6 +122,8 @@ def test_an_ordinary_table_of_format_30_goes_on(launch, mock):
         topic.send(events.at(1).insert(id=1, n=1, note=None))
         cluster.kill()
     cluster.start()
+    assert patiently(cluster.sql, "SELECT id FROM t") == [(1,)]
+    await_check(cluster, "n")
     assert topic.rows() == [(1, 1, None)]
     topic.send(events.at(2).update(id=1, n=None, note="new"))
     assert topic.rows() == [(1, None, "new")]
@@ -154,13 +166,11 @@ def test_a_stored_row_decides_what_the_last_messages_leave_open(launch, mock, ty
         topic.follow(f"id int PRIMARY KEY, v {type}")
         topic.send(*(events.at(id).insert(id=id, v=later if id > 1 else first) for id in range(1, 1003)), partition=1)
         cluster.kill()
-    for broker in 1, 2, 3:
-        mock.set_up(broker, False)
+    set_brokers_up(mock, False)
     cluster.start()
     patiently(cluster.sql, "FLUSH")
     assert is_withheld(cluster, "is being checked")
-    for broker in 1, 2, 3:
-        mock.set_up(broker, True)
+    set_brokers_up(mock, True)
     until(lambda: not is_withheld(cluster, "is being checked"), "the column has been checked")
     assert is_withheld(cluster) == is_doubtful
 
@@ -199,6 +209,68 @@ def test_a_false_value_from_long_before_the_producer_was_corrected_is_withheld(
     patiently(cluster.sql, "FLUSH")
     until(lambda: is_withheld(cluster, "didn't check"), "the column is withheld")
     assert cluster.value("SELECT count(n) FROM t") == 1099
+
+
+@pytest.mark.parametrize("options", [{}, {"replace_null_with_default": "false"}], ids=["undeclared", "declared"])
+def test_a_value_that_may_be_a_default_is_not_read_before_it_has_been_checked(launch, mock, options):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="debezium-json", **options)
+        topic.follow("id int PRIMARY KEY, v int, n int NOT NULL")
+        cluster.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM t")
+        topic.send(BARE.insert(id=1, v=7, n=1))
+        cluster.kill()
+    set_brokers_up(mock, False)
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT id, n FROM t") == [(1, 1)]
+    if options:
+        assert cluster.sql("SELECT v FROM t") == [(7,)]
+    else:
+        for read in "SELECT v FROM t", "SELECT * FROM total":
+            with refused("55000", "is being checked"):
+                cluster.sql(read)
+
+
+def test_a_default_is_withheld_where_only_a_header_shows_debezium(launch, mock):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="upsert-json")
+        topic.follow("id int PRIMARY KEY, v int")
+        topic.send(({"id": 1}, {"id": 1, "v": 7}), headers={"__debezium.context.taskId": "0"})
+        cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    until(lambda: is_withheld(cluster, "didn't check"), "the column is withheld")
+
+
+def test_a_false_value_that_has_been_sent_again_is_no_longer_doubted(launch, mock):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="debezium-json")
+        topic.follow("id int PRIMARY KEY, v interval")
+        topic.send(Debezium(v=DURATION).at(1).insert(id=1, v=MONTH_MICROS))
+        topic.send(Debezium(v=ISO_INTERVAL).at(2).update(id=1, v="P0Y1M0DT0H0M0S"))
+        cluster.kill()
+    cluster.start()
+    await_check(cluster)
+    assert cluster.value("SELECT v::text FROM t") == "1 mon"
+
+
+def test_what_format_31_has_not_sampled_is_checked(launch, mock):
+    """The interval `v` stays false, `w` has been sent again, and the messages of neither are among the last 1,000."""
+    numbers, strings = Debezium(v=DURATION, w=DURATION), Debezium(v=ISO_INTERVAL, w=ISO_INTERVAL)
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=2), mock, format="debezium-json")
+        topic.follow("id int PRIMARY KEY, v interval, w interval")
+        topic.send(numbers.insert(id=0, v=MONTH_MICROS, w=None), numbers.insert(id=1, v=None, w=MONTH_MICROS))
+        topic.send(*(strings.at(id).update(id=id, v="P0Y1M0DT0H0M0S", w="P0Y1M0DT0H0M0S") for id in range(1, 1100)))
+        cluster.kill()
+    with release_of_format_31():
+        cluster.start()
+        await_check(cluster)
+        assert not is_withheld(cluster)
+        cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    until(lambda: is_withheld(cluster, "didn't check"), "the column is withheld")
+    assert cluster.value("SELECT count(w) FROM t") == 1099
 
 
 def test_a_table_that_skips_rejects_gets_one_for_each_doubt_and_column(cluster, mock):

@@ -140,6 +140,14 @@ def test_a_column_that_older_files_lack_gets_its_default(loads):
     assert len(set(loads.rows("token"))) == 3
 
 
+def test_a_column_that_a_file_lacks_does_not_get_the_values_of_its_namesake_in_another_case(loads):
+    loads.write("1.parquet", {"id": [1], "t": [2]})
+    loads.write("2.parquet", {"id": [2], "t": [2], "T": [3]})
+    loads.sql('CREATE TABLE t (id int, t int, "T" int)')
+    loads.copy("", "FORMAT parquet")
+    assert loads.rows() == [(1, 2, None), (2, 2, 3)]
+
+
 @pytest.mark.parametrize("serial", ["", ", n serial"], ids=["side by side", "in order"])
 def test_a_column_that_no_file_has_is_an_error(loads, serial):
     loads.write("files/1.parquet", {"id": [1]})
@@ -178,6 +186,15 @@ def test_members_go_to_the_columns_of_their_names(loads):
     loads.write("a.jsonl", text := "\n".join(lines))
     for data in None, text:
         assert (loads.copy("a.jsonl", "FORMAT json", data=data), loads.notices, loads.rows()) == (4, [], expected)
+
+
+@pytest.mark.parametrize("type", ["date", "timestamp", "timestamptz", "time", "interval", "timestamp[]"])
+def test_a_number_in_json_is_not_taken_for_a_time(loads, type):
+    """As text, these seconds since 1970 are a day of the year 170101."""
+    loads.sql(f"CREATE TABLE t (id int, at {type})")
+    loads.write("a.json", json.dumps({"id": 1, "at": [1701011201] if "[]" in type else 1701011201}))
+    with refused("22P04", 'line 1: member "at": a number is no'):
+        loads.copy("a.json", "FORMAT json")
 
 
 def test_a_member_that_no_line_has_is_told(loads):
@@ -285,6 +302,14 @@ def test_folders_give_csv_the_columns_that_it_lacks(loads, header):
     loads.write("day=none/region=c/c.csv", f"{whole}2,2026-05-03,,own\n3,short\n")
     with refused("22P04", "missing data"):
         loads.copy("day=none", f"FORMAT csv {header}")
+
+
+@pytest.mark.parametrize("header", ["id,day", '\ufeff"Day",id'])
+def test_a_file_whose_header_names_its_folders_column_lacks_another(loads, header):
+    loads.write("day=5/a.csv", f"{header}\n5,5\n")
+    loads.sql("CREATE TABLE t (id int, day int, note text)")
+    with refused("22P04", 'missing data for column "note"'):
+        loads.copy("", "FORMAT csv, HEADER")
 
 
 def test_a_folder_gives_a_line_of_json_the_member_that_it_lacks(loads):

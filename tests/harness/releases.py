@@ -37,6 +37,11 @@ def release_of_format_30():
     return _running(_binary("SEAMLINE_FORMAT_30", "7216076e"))
 
 
+def release_of_format_31():
+    """The same, for format 31."""
+    return _running(_binary("SEAMLINE_FORMAT_31", "e863ec0b"))
+
+
 def first_release():
     """The same, for the first of all."""
     return _running(_binary("SEAMLINE_RELEASED", "0a942d44"))

@@ -17,6 +17,8 @@ const MAX_NAME_CHARS: usize = 64;
 const ANY: &str = "";
 /// What the name of an [unchecked](UnreadFields::withhold_until_checked) column's entry begins with. No field's has capitals.
 const UNCHECKED: &str = "UNCHECKED ";
+/// The entry of a table that [was sampled](UnreadFields::was_sampled).
+const SAMPLED: &str = "UNCHECKED BUT SAMPLED";
 
 /// For each field, by its name in lower case: the index of the first column that some message with it had no field for. A column
 /// before that has had its value under another name.
@@ -77,7 +79,19 @@ impl UnreadFields {
         self.0.insert(UNCHECKED.into(), usize::MAX);
     }
 
-    /// Whether it has yet to look.
+    /// The same, for a table from format 31, unless that has left it unchecked.
+    pub fn ask_for_check_beyond_sample(&mut self) {
+        if !self.awaits_check() {
+            self.0.insert(SAMPLED.into(), usize::MAX);
+        }
+    }
+
+    /// Whether it is such a table. That release checked only the latest messages of one that was older.
+    pub fn was_sampled(&self) -> bool {
+        self.0.contains_key(SAMPLED)
+    }
+
+    /// Whether the connector has yet to look.
     pub fn awaits_check(&self) -> bool {
         self.0.keys().any(|name| name.starts_with(UNCHECKED))
     }

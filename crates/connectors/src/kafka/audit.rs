@@ -86,7 +86,7 @@ fn strike_out_keys_with_messages(both: &Reread, ledger: &mut Ledger<()>) -> Resu
         };
         let mut decoder = both.decoder()?;
         decoder.ignores_truncations = true;
-        read_until = both.messages(decoder, &unread, |_| true, strike_out)?.offsets;
+        read_until = both.messages(&mut decoder, &unread, |_| true, strike_out)?.offsets;
     }
     Ok(())
 }

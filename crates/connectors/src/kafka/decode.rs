@@ -17,7 +17,7 @@ use super::omitted::{Dependent, Incomplete};
 use super::reject::Reject;
 use super::row_key::row_keys;
 use super::settings::Settings;
-use super::stamps::Stamp;
+use super::stamps::{Place, Stamp};
 use crate::rows::Rows;
 
 /// About what the note of a message's unread fields takes.
@@ -45,8 +45,8 @@ pub struct Decoded {
     pub expectations: BTreeMap<usize, Expectation>,
     /// Those of its rows' messages that the catalog may lack.
     pub unread_fields: UnreadFields,
-    /// The columns for which some message had a value that may be false.
-    pub doubted: BTreeSet<(Doubt, usize)>,
+    /// The messages with values that may be false, each with the columns of those.
+    pub doubted: BTreeMap<Place, Vec<(Doubt, usize)>>,
     /// The columns that some message's schema has shown to have no default.
     pub without_default: BTreeSet<usize>,
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
@@ -72,7 +72,7 @@ pub struct Decoder {
     rejected: Vec<(Origin, Reason)>,
     /// With the number of the message that has them.
     unread_fields: Vec<(usize, UnreadFields)>,
-    doubted: BTreeSet<(Doubt, usize)>,
+    doubted: BTreeMap<Place, Vec<(Doubt, usize)>>,
     without_default: BTreeSet<usize>,
     messages: usize,
     /// The columns in which a number may have an exponent that stands for many digits.
@@ -96,7 +96,7 @@ impl Decoder {
                 history,
                 target.relation.merges_partitions(),
             )?,
-            doubted: BTreeSet::new(),
+            doubted: BTreeMap::new(),
             without_default: BTreeSet::new(),
             expectations: BTreeMap::new(),
             truncates: false,
@@ -145,7 +145,7 @@ impl Decoder {
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
         let Findings { lsn, expectation, unread_fields, doubted, without_default } = findings;
         self.without_default.extend(without_default);
-        self.doubted.extend(doubted);
+        self.doubted.extend((!doubted.is_empty()).then_some(((partition, offset), doubted)));
         let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
             self.unread_fields.extend((!unread_fields.is_empty()).then_some((origin.number, unread_fields)));
@@ -247,6 +247,11 @@ impl Decoder {
             repeats_deletion,
             schemas: self.interpreter.take_used_schemas(),
         })
+    }
+
+    /// Whether anything so far shows that Debezium writes the topic.
+    pub fn is_from_debezium(&self) -> bool {
+        self.interpreter.is_from_debezium()
     }
 
     /// The doubts that any message could raise, each with its column.

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::decode::{Decoded, Decoder};
 use super::format::History;
-use super::message::Message;
+use super::message::{Mark, Message};
 use super::settings::Settings;
 use super::sink::topic::{Found, Ranges, Reached, Topic};
 use super::thread;
@@ -55,7 +55,7 @@ impl Reread {
     /// Decodes those of the messages in these ranges, and of a few behind them, that are wanted.
     pub fn messages(
         &self,
-        mut decoder: Decoder,
+        decoder: &mut Decoder,
         ranges: &Ranges,
         is_wanted: impl Fn(&Found) -> bool,
         mut visit: impl FnMut(Decoded) -> Result<()>,
@@ -63,7 +63,8 @@ impl Reread {
         let reached =
             self.topic.read(ranges, |found @ Found { partition, offset, timestamp_ms, key, value, .. }| {
                 if is_wanted(&found) {
-                    decoder.take(Message { partition, offset, timestamp_ms, key, value, ..Message::default() });
+                    let mark = if found.is_marked { Mark::Debezium } else { Mark::None };
+                    decoder.take(Message { partition, offset, timestamp_ms, key, value, mark, ..Message::default() });
                 }
                 if decoder.bytes() < BATCH_BYTES { Ok(()) } else { visit(decoder.finish()?) }
             })?;

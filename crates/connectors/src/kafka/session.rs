@@ -39,7 +39,8 @@ use super::share::Share;
 use super::stamps::Stamps;
 use super::stamps_table::StampsTable;
 use super::stop::{self, STOP};
-use super::{audit, thread, upgrade};
+use super::upgrade::{self, Extent};
+use super::{audit, thread};
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 use crate::moment::Moment;
 
@@ -232,9 +233,19 @@ impl Session<'_> {
 
     /// Withholds the columns in which an earlier release may have stored false values. The `offsets` are those of all partitions.
     async fn check_upgraded(&self, snapshot: Arc<dyn Snapshot>, offsets: LastReads) -> Result<()> {
-        let decoder = self.decoder(&offsets)?;
-        let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets);
-        let doubted = Reread::run(snapshot, self.target(), &self.settings, find).await?;
+        let find = async |extent| {
+            let (decoder, offsets) = (self.decoder(&offsets)?, offsets.clone());
+            let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets, extent);
+            Reread::run(snapshot.clone(), self.target(), &self.settings, find).await
+        };
+        let doubted = if !self.source.unread_fields.as_ref().is_some_and(UnreadFields::was_sampled) {
+            self.note_unread_fields(&find(Extent::Latest).await?).await?;
+            find(Extent::All).await?
+        } else if self.decoder(&offsets)?.is_from_debezium() {
+            find(Extent::SampledBefore).await?
+        } else {
+            UnreadFields::default()
+        };
         self.amend_fields(Command::EndColumnCheck(self.table, doubted)).await
     }
 

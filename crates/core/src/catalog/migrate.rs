@@ -21,6 +21,7 @@ const STEPS: &[Step] = &[
     (25, keep_system_columns),
     (31, declare_retention_zone),
     (31, withhold_doubtful_columns),
+    (32, check_beyond_sample),
 ];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
@@ -46,6 +47,8 @@ fn withhold_doubtful_columns(table: &mut Relation) {
     let aliases = Vec::from_iter(source.pairs("field_aliases"));
     table.withhold_aliased(&aliases, &aliases, &mut unread);
     let has_events = source.option("format").is_some_and(|it| it.to_lowercase().starts_with("debezium"));
+    let may_hide_defaults =
+        table.has_option("format", "debezium-json") && !table.has_option("replace_null_with_default", "false");
     for (index, column) in table.columns.iter().enumerate() {
         let name = &*column.name;
         // Nothing recorded whether such a column came before its field did.
@@ -55,13 +58,23 @@ fn withhold_doubtful_columns(table: &mut Relation) {
             && !column.not_null
             && !table.has_option("replica_identity", "full")
             && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
+        let may_be_default = may_hide_defaults && !column.not_null;
         if is_unrecorded {
             unread.withhold(name, index);
-        } else if has_events && !name.is_empty() && (may_lack_months || may_lack_arrays) {
+        } else if has_events && !name.is_empty() && (may_lack_months || may_lack_arrays || may_be_default) {
             unread.withhold_until_checked(index);
         }
     }
     table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
+}
+
+/// Has all of a Kafka table's messages checked for such values. One that skips its rejects stores them anyway.
+fn check_beyond_sample(table: &mut Relation) {
+    if !table.has_option("on_error", "skip")
+        && let Some(unread) = table.source.as_mut().and_then(|it| it.unread_fields.as_mut())
+    {
+        unread.ask_for_check_beyond_sample();
+    }
 }
 
 /// Has a plain view go on seeing the columns that the system's relations had in the first release.

@@ -48,7 +48,7 @@ impl Members {
 
     /// Adds a field for each column, unless it fails.
     pub fn read(&mut self, line: &str, fields: &mut Fields) -> Result<()> {
-        let (first, mut count) = (fields.len(), 0);
+        let (first, mut count, mut unfit) = (fields.len(), 0, None);
         fields.add_nulls(self.types.len());
         self.matches.fill(Match::None);
         let read = json::members(line, |name, value| {
@@ -57,7 +57,8 @@ impl Members {
                 None => Ok(()),
                 Some((place, how)) => {
                     self.matches[place] = how;
-                    let text = text_of(value, self.types[place], &mut self.scratch)?;
+                    let text = text_of(value, self.types[place], &mut self.scratch);
+                    let text = text.inspect_err(|_| unfit = Some(name.to_owned()))?;
                     fields.set(first + place, text.as_deref());
                     Ok(())
                 }
@@ -67,7 +68,10 @@ impl Members {
             fields.truncate(first);
             // The parser knows only this line.
             let reason = reason.replace("at line 1 column", "at byte");
-            return Err(malformed(format!("{reason}; each line must have one whole object")));
+            return Err(malformed(match unfit {
+                Some(name) => format!("member \"{name}\": {reason}"),
+                None => format!("{reason}; each line must have one whole object"),
+            }));
         }
         let absent = self.matches.iter().enumerate().filter(|(_, how)| **how == Match::None);
         fields.absent.extend(absent.map(|(place, _)| first + place));
@@ -107,6 +111,12 @@ fn text_of<'a>(value: &'a str, ty: Type, scratch: &'a mut String) -> Result<Opti
             })?;
             scratch.push_str(if scratch.is_empty() { "{}" } else { "}" });
             Cow::Borrowed(scratch)
+        }
+        // SQL would read the seconds 1701011201 as a day of the year 170101, and pandas' milliseconds as seconds.
+        (b'-' | b'0'..=b'9', Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) => {
+            return Err(format!(
+                "a number is no {ty}; write it as a string, or load it as a number and convert it in a view"
+            ));
         }
         // Writers that hold integers with NULLs as floats give them a fraction.
         (_, Type::SmallInt | Type::Int | Type::BigInt) => value.strip_suffix(".0").unwrap_or(value).into(),

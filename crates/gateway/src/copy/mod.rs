@@ -17,7 +17,7 @@ use seamline_sql::{CopyEncoding, CopyFormat, CopyIn, CopyStyle, Zone};
 pub use self::findings::{Findings, is_skippable};
 use self::members::Members;
 pub use self::partitions::Partitions;
-pub use self::records::{BYTE_ORDER_MARK, SIGNATURE, first_width, malformed};
+pub use self::records::{BYTE_ORDER_MARK, SIGNATURE, first_fields, malformed};
 use self::records::{Fields, Next};
 pub use self::unload::Unloader;
 use crate::value::{self, Format};

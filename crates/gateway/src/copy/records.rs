@@ -136,11 +136,12 @@ pub fn next_line(input: &[u8], is_last: bool) -> Next {
     }
 }
 
-/// How many fields the first record has, up to one more than `most`, if all of it is there. The format must be text or CSV.
-pub fn first_width(style: &CopyStyle, most: usize, input: &[u8], is_last: bool) -> Result<Option<usize>> {
-    let mut fields = Fields::default();
+/// The first record's fields, up to one more than `most`, if all of it is there. The format must be text or CSV.
+pub fn first_fields(style: &CopyStyle, most: usize, input: &[u8], is_last: bool) -> Result<Option<Vec<String>>> {
+    let (input, mut fields) = (input.strip_prefix(BYTE_ORDER_MARK).unwrap_or(input), Fields::default());
     let next = next(style, &mut None, most, input, is_last, &mut fields)?;
-    Ok((!matches!(next, Next::Partial)).then_some(fields.len()))
+    let text = |index| String::from_utf8_lossy(fields.get(index).unwrap_or_default()).into_owned();
+    Ok((!matches!(next, Next::Partial)).then(|| (0..fields.len()).map(text).collect()))
 }
 
 /// The first newline that is neither quoted nor escaped.

@@ -11,6 +11,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
+use seamline_core::catalog::Relation;
 use seamline_core::{Error, Result, SqlState, memory};
 use seamline_sql::{Claim, FileOptions, Target, Type, Zone};
 use tokio::runtime::Handle;
@@ -79,7 +80,8 @@ impl ParquetReader {
         for (place, ty) in target.types().into_iter().enumerate() {
             let column = &target.relation.columns[target.columns[place]];
             let located = |error| at(format!("column {}", column.name), error);
-            let source = source(metadata.schema(), &original, &column.name, ty, zone).map_err(located)?;
+            let source =
+                source(metadata.schema(), &original, &target.relation, &column.name, ty, zone).map_err(located)?;
             if source.is_none()
                 && partitions.or_default(&target, place, 1).map_err(located)?.is_none()
                 && column.not_null
@@ -263,12 +265,19 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
     Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, original))
 }
 
-/// Where a file has a column, if it does. A name in another case counts if it is the only such.
-fn source(schema: &Schema, file: &FileMetaData, name: &str, ty: Type, zone: Zone) -> Result<Option<Source>> {
+/// Where a file has a column, if it does. A name in another case counts if it is the only such, and no other column's.
+fn source(
+    schema: &Schema,
+    file: &FileMetaData,
+    table: &Relation,
+    name: &str,
+    ty: Type,
+    zone: Zone,
+) -> Result<Option<Source>> {
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
     };
-    let is_alike = |other: &str| other.to_lowercase() == name.to_lowercase();
+    let is_alike = |other: &str| other.to_lowercase() == name.to_lowercase() && table.position(other).is_none();
     match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
         // A wrong type shows without any rows.
         (&[index], _) | ([], &[index]) => {

@@ -12,7 +12,7 @@ use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, Zone};
 use super::external::{File, OpenFile};
 use super::forms;
 use super::split::Piece;
-use crate::copy::{BYTE_ORDER_MARK, BadData, Findings, Loader, Partitions, SIGNATURE, first_width, malformed};
+use crate::copy::{BYTE_ORDER_MARK, BadData, Findings, Loader, Partitions, SIGNATURE, first_fields, malformed};
 use crate::value::BAD_ENCODING;
 
 const READ_BYTES: usize = 2 << 20;
@@ -79,11 +79,16 @@ fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, par
     if others == all || matches!(copy.style.format, CopyFormat::Binary | CopyFormat::Json) {
         return Ok(copy.style.format == CopyFormat::Json);
     }
+    let names_partition = |field: &String| {
+        let name = |place: usize| copy.target.relation.columns[copy.target.columns[place]].name.to_lowercase();
+        copy.style.header && (0..all).any(|place| partitions.has(place) && name(place) == field.trim().to_lowercase())
+    };
     loop {
-        match first_width(&copy.style, all, head, has_all) {
+        match first_fields(&copy.style, all, head, has_all) {
             Ok(None) if !has_all && head.len() < Claim::max_bytes() => has_all = read(input, head.len().max(1), head)?,
+            Ok(Some(fields)) => return Ok(fields.len() == others && !fields.iter().any(names_partition)),
             // The loader reports any error, with its line.
-            width => return Ok(width == Ok(Some(others))),
+            _ => return Ok(false),
         }
     }
 }

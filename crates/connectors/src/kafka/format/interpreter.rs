@@ -128,6 +128,10 @@ impl Interpreter {
         schemas.flat_map(|(schemas, known)| schemas.take_used(known)).collect()
     }
 
+    pub fn is_from_debezium(&self) -> bool {
+        self.producer.is_debezium || self.events.history.arrays.is_from_debezium
+    }
+
     /// See [`Producer::possible_doubts`].
     pub fn possible_doubts(&self) -> Vec<(Doubt, usize)> {
         let has_schemas = self.parser.schemas.iter().any(Option::is_some);

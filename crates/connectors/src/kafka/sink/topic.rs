@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use super::checkpoint::{Checkpoint, Digests, digest};
 use crate::job::DOWN;
 use crate::kafka::brokers::{Bounds, Brokers, Offsets, connect};
-use crate::kafka::message::WRITER_HEADERS;
-use crate::kafka::native::{header_of, is_marker};
+use crate::kafka::message::{Mark, WRITER_HEADERS};
+use crate::kafka::native::{header_of, is_marker, mark_of};
 use crate::kafka::packed::{Packed, Unpacked};
 use crate::kafka::settings::Settings;
 use crate::kafka::share;
@@ -39,6 +39,8 @@ pub struct Found<'a> {
     pub signature: Option<&'a [u8]>,
     /// Its [`CLUSTER_HEADER`](crate::kafka::message::CLUSTER_HEADER).
     pub cluster: Option<&'a [u8]>,
+    /// Whether a header shows that Debezium wrote it.
+    pub is_marked: bool,
 }
 
 /// How a read has ended.
@@ -177,7 +179,7 @@ impl Topic {
 }
 
 impl<'a> Found<'a> {
-    fn new(message: &'a impl Message, [signature, cluster]: [Option<&'a [u8]>; 2]) -> Self {
+    fn new(message: &'a impl Message, [signature, cluster]: [Option<&'a [u8]>; 2], mark: Mark) -> Self {
         Self {
             partition: message.partition(),
             offset: message.offset() as u64,
@@ -186,6 +188,7 @@ impl<'a> Found<'a> {
             value: message.payload(),
             signature,
             cluster,
+            is_marked: mark != Mark::None,
         }
     }
 }
@@ -200,7 +203,7 @@ impl Reached {
         let partition = message.partition();
         let Some(mut packed) = Packed::behind(message) else {
             let headers = WRITER_HEADERS.map(|name| header_of(message, name));
-            return visit(self.pass(Found::new(message, headers)));
+            return visit(self.pass(Found::new(message, headers, mark_of(message))));
         };
         let unreadable = |reason| DOWN.error(format!("partition {partition} can't be read back: {reason}"));
         while let Some(next) = packed.next(self.offsets[&partition]).map_err(|error| unreadable(error.to_string()))? {
@@ -209,7 +212,7 @@ impl Reached {
                     let all = || message.headers().into_iter().flat_map(Headers::iter);
                     let headers =
                         WRITER_HEADERS.map(|name| all().find(|it| it.key.as_bytes() == name.to_bytes())?.value);
-                    visit(self.pass(Found::new(&message, headers)))?
+                    visit(self.pass(Found::new(&message, headers, Mark::from_headers(message.headers()))))?
                 }
                 Unpacked::TooLarge { .. } if skips_large => {}
                 Unpacked::TooLarge { .. } => return Err(unreadable("a message is too large".into())),
