@@ -4,17 +4,21 @@
 
 **Problem.** Every join, drain or loss ended every stream with `UNAVAILABLE`. A rolling restart of 120 workers had each producer reconnect 240 times. [The first design](rebalancing.md) refused to reopen streams unseen, as an older one might then fence a newer.
 
-**Chosen.** The accepting worker keeps each batch until its acknowledgement, and resends it to the next home (`node/worker/resumption.rs`). A stream gets a *rank* as it takes over: its generation and a counter. The rank is committed with its first batch,
-in one more row beside the producer's digests. A home resumes no stream whose rank is below the highest that it knows.
+**Chosen.** The accepting worker keeps each batch until its acknowledgement, and resends it to the next home (`node/worker/resumption.rs`). A stream gets a *rank* as it takes over: its generation and a counter. It sends the rank as it opens, ahead of its batches and without waiting,
+into one more row beside the producer's digests. A home resumes no stream whose rank is below the highest that it knows.
 
 | not chosen | why |
 | --- | --- |
 | Order resumed streams by their first arrival alone | A newer stream that has closed is forgotten with its home. An idle older one would then write after it. |
-| Commit the rank before an opening returns | Each opening would wait for a commit, or for ever while commits are held. A Flight client can't see an opening anyway, only acknowledgements. |
+| Commit the rank with the stream's first batch | This was the first design. A newer stream that sent nothing then fenced the older only until the next join or loss, however much later. Under random faults, 81 of 169 replaced streams wrote again; now none of 37 did. |
+| Commit the rank before an opening returns | Each producer that reconnects after a loss would wait for one more commit before it could resend. A Flight client can't see an opening anyway, only acknowledgements and the stream's end, and those do wait for the rank. |
 | Answer a refused resumption with `ABORTED` | Arrivals are estimates, so only the producer knows which stream is its newest. It gets `UNAVAILABLE`, as it did before. |
 | Hold producers back when the kept batches fill their share of memory | That would bound throughput by a sixteenth of memory for each commit. Such a stream ends with its generation instead. |
 
-**The price.** A newer stream that has had nothing committed fences the older only until the generation ends. The simulation's check was changed to say so.
+**The price.** A takeover is a write, so a failure before its commit undoes it, until the stream has been resumed and has sent its rank again. To its producer that looks as if the stream had
+arrived later. The simulation checks that an opening fences for its generation, and an acknowledged takeover for good.
+
+The relay also refuses all batches behind a refused one by itself. It had left that to the home, so a change of homes between two answers could have let one through.
 
 With 14 workers as processes, six streams saw no error through eleven generations: joins, a drain, the loss of one worker and of two, and of the leader.
 

@@ -327,6 +327,12 @@ pub struct StreamBatch {
 /// One stream of batches into a table.
 #[async_trait]
 pub trait Producer: Send {
+    /// A stream fences older ones as it opens. This acknowledgement says that no recovery can undo that. It comes before that of any
+    /// batch, and whether or not anyone asks for it.
+    async fn takeover(&mut self) -> Result<Acknowledgement> {
+        Ok(Box::pin(std::future::ready(Ok(Epoch::default()))))
+    }
+
     /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
     ///
     /// A batch that was already applied is skipped and acknowledged. Any other under an old offset is an

@@ -229,7 +229,8 @@ async fn receive(
         let Some(message) = messages.next().await? else { break };
         batches.extend(decoder.decode(cluster, message, &mut messages).await?);
     }
-    Ok(())
+    // Even a stream without batches has fenced the older ones for good when it ends well.
+    producer.takeover().await?.await.map(drop)
 }
 
 /// Makes the writes of `batches` anew, as the binding of the first no longer holds.

@@ -11,6 +11,7 @@ use seamline_core::source_writer::Batch;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Result, SqlState};
 
+use super::producers::acknowledgement;
 use super::{Shared, digests, recovering};
 
 impl Shared {
@@ -21,10 +22,7 @@ impl Shared {
         let capacity = assignment.inbox.capacity_for(&writes, None).await?;
         let batch = Batch { writes, offsets: vec![(part.staging, producer(part), rows_so_far.into())] };
         let pending = assignment.inbox.admit_as_statement(capacity, batch);
-        Ok(Box::pin(async move {
-            let (outcome, epoch) = pending.receipt().await?;
-            if assignment.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
-        }))
+        Ok(acknowledgement(assignment, pending))
     }
 }
 

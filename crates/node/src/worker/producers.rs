@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inbox::Origin;
+use super::inbox::{Origin, Pending};
 use super::offsets::Key;
 use super::snapshots::{Pinned, Snapshots};
 use super::{Shared, WorkerAssignment, digests, recovering};
@@ -109,8 +109,6 @@ struct Position {
     newest_stream: StreamId,
     /// The rank of its [`Fence`], or before any has opened the one that is committed.
     rank: u64,
-    /// The highest rank that has been committed, or admitted with a batch.
-    written_rank: u64,
     /// The last offset admitted.
     offset: Offset,
     /// The latest fencing token.
@@ -150,7 +148,14 @@ impl Opening {
     }
 }
 
-/// What a home answers: `Opened`, `Admitted` to each batch, and later `Acknowledged` to each that it took.
+/// What a home is asked to admit.
+#[derive(Serialize, Deserialize)]
+enum ToHome {
+    Takeover,
+    Batch(u64, Box<StreamBatch>),
+}
+
+/// What a home answers: `Opened`, `Admitted` to each request, and later `Acknowledged` to each that it took.
 #[derive(Serialize, Deserialize)]
 enum FromHome {
     Opened(Result<Opened>),
@@ -251,7 +256,6 @@ impl Shared {
             let first = Position {
                 newest_stream: stream,
                 rank,
-                written_rank: rank,
                 offset,
                 token: committed,
                 renames: 0,
@@ -328,8 +332,10 @@ impl Shared {
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
         let admit = async {
             loop {
-                let (offset, batch) = receiver.recv().await?;
-                let sent = producer.send(offset, batch).await;
+                let sent = match receiver.recv().await? {
+                    ToHome::Takeover => producer.takeover().await,
+                    ToHome::Batch(offset, batch) => producer.send(offset, *batch).await,
+                };
                 sender.send(&FromHome::Admitted(sent.as_ref().map(drop).map_err(Clone::clone))).await?;
                 let _ = sent.map(|acknowledgement| admitted.send(acknowledgement));
             }
@@ -422,6 +428,18 @@ struct AtHome {
 
 #[async_trait]
 impl Producer for AtHome {
+    /// Admits its rank. The [relay](super::resumption) asks for that before it sends any batch.
+    async fn takeover(&mut self) -> Result<Acknowledgement> {
+        let (assignment, origin) = (&self.assignment, Origin::Producer(self.key.clone()));
+        let capacity = assignment.inbox.capacity_for(&[], None).await?;
+        // Locked, so that ranks are written in their order.
+        let mut positions = assignment.producers.positions.lock();
+        self.own_offset(&mut positions)?;
+        let batch = Batch { writes: vec![Write::Put(digests::put_rank(&self.key, self.rank))], offsets: Vec::new() };
+        let pending = assignment.inbox.admit_batch(capacity, batch, origin, Binding::default());
+        Ok(acknowledgement(assignment.clone(), pending))
+    }
+
     async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         if let Some((_, error)) = self.refused.as_ref().filter(|(refused, _)| *refused < offset) {
             return Err(error.clone());
@@ -543,7 +561,6 @@ impl AtHome {
             let (mut next, mut puts) = (last.clone(), vec![put.clone()]);
             puts.extend(digests::advance(*table, name, &mut next, digest));
             puts.push(offsets::put(*table, name, &next));
-            puts.push(digests::put_rank(&self.key, self.rank));
             let transaction = Transaction { puts, binding: binding.clone(), ..Transaction::default() };
             // The last offset keeps it behind any earlier batches that still wait.
             let offsets = Vec::from_iter((last.last > 0).then(|| (*table, name.clone(), last)));
@@ -576,10 +593,6 @@ impl AtHome {
         let offset = self.own_offset(&mut positions)?;
         writes.extend(digest.and_then(|digest| digests::advance(*table, name, offset, digest)).map(Write::Put));
         let offsets = vec![(*table, name.clone(), offset.clone())];
-        if positions.get_mut(&self.key).is_some_and(|it| std::mem::replace(&mut it.written_rank, self.rank) < self.rank)
-        {
-            writes.push(Write::Put(digests::put_rank(&self.key, self.rank)));
-        }
         let pending = assignment.inbox.admit_batch(
             capacity,
             Batch { writes, offsets },
@@ -592,12 +605,16 @@ impl AtHome {
         }
         drop(positions);
         assignment.producers.batch_count.fetch_add(1, Ordering::Relaxed);
-
-        Ok(Box::pin(async move {
-            let (outcome, epoch) = pending.receipt().await?;
-            if assignment.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
-        }))
+        Ok(acknowledgement(assignment, pending))
     }
+}
+
+/// The commit of a `pending` write.
+pub(super) fn acknowledgement(assignment: Arc<WorkerAssignment>, pending: Pending) -> Acknowledgement {
+    Box::pin(async move {
+        let (outcome, epoch) = pending.receipt().await?;
+        if assignment.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
+    })
 }
 
 type Verdict = oneshot::Sender<Result<Acknowledgement>>;
@@ -606,10 +623,10 @@ type Verdict = oneshot::Sender<Result<Acknowledgement>>;
 struct Away(mpsc::UnboundedSender<(Encoded, Verdict)>);
 
 impl Away {
-    /// Puts a batch on its way at once, and returns the wait for its verdict.
-    fn post(&self, offset: u64, batch: StreamBatch) -> impl Future<Output = Result<Acknowledgement>> + use<> {
+    /// Puts a request on its way at once, and returns the wait for its verdict.
+    fn post(&self, request: ToHome) -> impl Future<Output = Result<Acknowledgement>> + use<> {
         let (verdict, admitted) = oneshot::channel();
-        let posted = Encoded::new(&(offset, batch)).map(|batch| drop(self.0.send((batch, verdict))));
+        let posted = Encoded::new(&request).map(|request| drop(self.0.send((request, verdict))));
         async move {
             posted?;
             admitted.await.map_err(|_| recovering())?
@@ -619,12 +636,17 @@ impl Away {
 
 #[async_trait]
 impl Producer for Away {
+    async fn takeover(&mut self) -> Result<Acknowledgement> {
+        self.post(ToHome::Takeover).await
+    }
+
     async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
-        self.post(offset, batch).await
+        self.post(ToHome::Batch(offset, batch.into())).await
     }
 
     fn send_all(&mut self, batches: Vec<(u64, StreamBatch)>) -> BoxStream<'_, Result<Acknowledgement>> {
-        let verdicts = Vec::from_iter(batches.into_iter().map(|(offset, batch)| self.post(offset, batch)));
+        let verdicts =
+            Vec::from_iter(batches.into_iter().map(|(offset, batch)| self.post(ToHome::Batch(offset, batch.into()))));
         stream::iter(verdicts).then(|verdict| verdict).boxed()
     }
 }

@@ -1,15 +1,17 @@
 //! A producer's stream outlasts its generation. The worker that has accepted it keeps each batch until that is acknowledged, opens the
 //! stream again at the next home, and resends them, as the client would have had to. The home skips those that were committed.
 //!
-//! > A stream is resumed only if no newer one of its producer has had anything committed.
+//! > A stream is resumed only if no newer one of its producer has had its rank committed.
 //!
-//! So it presents the [fence](crate::network::Fence) of its first opening. Whatever prevents a resumption, the client gets the `UNAVAILABLE` that ended the
+//! So it presents the [fence](crate::network::Fence) of its first opening. Each stream sends its rank as it opens, ahead of its batches, and
+//! resends that as it would a batch. Whatever prevents a resumption, the client gets the `UNAVAILABLE` that ended the
 //! stream, and decides for itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::Shared as SharedFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -51,6 +53,7 @@ struct Resumable {
     task: Arc<AbortOnDropHandle<()>>,
     /// Why the stream has ended, if it has.
     failure: Arc<Mutex<Option<Error>>>,
+    takeover: SharedFuture<oneshot::Receiver<Result<Epoch>>>,
 }
 
 impl Shared {
@@ -62,14 +65,20 @@ impl Shared {
         opening: Opening,
     ) -> Box<dyn Producer> {
         let ((groups, incoming), failure) = (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
-        let (mut relay, ended) =
-            (Relay { worker: self, incoming, unsent: VecDeque::new(), sent: Mutex::default() }, failure.clone());
+        let ((taken_over, takeover), ended) = (oneshot::channel(), failure.clone());
+        let (unsent, sent) = Default::default();
+        let mut relay = Relay { worker: self, incoming, unsent, sent, taken_over: Some(taken_over) };
         let task = tokio::spawn(async move {
             *ended.lock() = relay.run(stream, key, opening).await.err();
             // Only now do those who wait for its batches find them gone.
             drop(relay);
         });
-        Box::new(Resumable { groups, task: Arc::new(AbortOnDropHandle::new(task)), failure })
+        Box::new(Resumable {
+            groups,
+            task: Arc::new(AbortOnDropHandle::new(task)),
+            failure,
+            takeover: takeover.shared(),
+        })
     }
 
     /// Returns once a producer is better off at another worker: this one is leaving or left out, or has neither a leader nor the log.
@@ -108,6 +117,10 @@ impl Resumable {
 
 #[async_trait]
 impl Producer for Resumable {
+    async fn takeover(&mut self) -> Result<Acknowledgement> {
+        Ok(self.takeover.clone().map(|outcome| outcome.map_err(|_| recovering())?).boxed())
+    }
+
     async fn send(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
         self.post(vec![(offset, batch)]).remove(0).await
     }
@@ -125,6 +138,8 @@ struct Relay {
     /// The batches that the present home has yet to admit, and those before them that it has yet to acknowledge.
     unsent: VecDeque<Pending>,
     sent: Mutex<VecDeque<Pending>>,
+    /// Who hears that the stream's rank is committed, until it is.
+    taken_over: Option<oneshot::Sender<Result<Epoch>>>,
 }
 
 impl Relay {
@@ -155,8 +170,9 @@ impl Relay {
 
     /// Sends batches and passes the answers on, until the client has no more, or the `stream` fails.
     async fn pass_to(&mut self, mut stream: Box<dyn Producer>, stuck_since: &mut Option<Instant>) -> Result<()> {
-        let (Self { worker, incoming, unsent, sent }, (admitted, mut commits)) = (self, mpsc::unbounded_channel());
-        let sent = &*sent;
+        let Self { worker, incoming, unsent, sent, taken_over } = self;
+        let (sent, (admitted, mut commits)) = (&*sent, mpsc::unbounded_channel());
+        let takeover = if taken_over.is_some() { Some(stream.takeover().await) } else { None };
         let admit = async move {
             loop {
                 if unsent.is_empty() {
@@ -173,12 +189,25 @@ impl Relay {
                             let _ = admitted.send(commit);
                         }
                         Err(error) if is_interruption(&error) || unsent[0].admitted.is_none() => return Err(error),
-                        Err(error) => drop(unsent.pop_front().and_then(|it| it.admitted).map(|it| it.send(Err(error)))),
+                        // This home refuses the rest of the group too, but the next wouldn't know that it should.
+                        Err(error) => {
+                            let clients = unsent.drain(..).filter_map(|it| it.admitted);
+                            clients.for_each(|client| drop(client.send(Err(error.clone()))));
+                            break;
+                        }
                     }
                 }
             }
         };
         let acknowledge = async {
+            if let Some(takeover) = takeover {
+                let outcome = async { takeover?.await }.await;
+                if outcome.as_ref().is_err_and(is_interruption) {
+                    return outcome.map(drop);
+                }
+                *stuck_since = None;
+                let _ = taken_over.take().map(|client| client.send(outcome));
+            }
             while let Some(commit) = commits.recv().await {
                 let outcome: Result<Epoch> = commit.await;
                 if outcome.as_ref().is_err_and(is_interruption) {

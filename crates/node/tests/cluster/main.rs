@@ -161,6 +161,33 @@ async fn a_stream_that_was_fenced_unawares_is_not_resumed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newer_stream_that_sends_nothing_fences_the_older_for_good() {
+    // The loss comes long after the newer streams have opened, or before anything of theirs can have been committed.
+    for until_the_loss in [MINUTE, Duration::ZERO] {
+        let (rig, a, _b) = Rig::start().await;
+        let (mut older, mut newer) = (Vec::new(), Vec::new());
+        for name in PRODUCERS {
+            older.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap());
+            older.last_mut().unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
+        }
+        for name in PRODUCERS {
+            newer.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap());
+        }
+        tokio::time::sleep(until_the_loss).await;
+        rig.cut_off("b");
+        tokio::time::sleep(MINUTE).await;
+        drop(newer);
+        rig.cut_off("nobody");
+        tokio::time::sleep(MINUTE).await;
+        for mut stream in older {
+            let refusal = stream.send(2, batch(2)).await.err().unwrap();
+            assert!([SqlState::UNAVAILABLE, SqlState::FENCED].contains(&refusal.state));
+        }
+        assert_eq!(rows(&a).await, [1; PRODUCERS.len()]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silent() {
     let (rig, a, b) = Rig::start().await;
     let mut unacknowledged = Vec::new();

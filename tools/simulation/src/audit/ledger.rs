@@ -64,7 +64,7 @@ pub struct Stream {
     pub openings: usize,
     /// The latest of those that has opened, and the generation that had last committed then.
     pub newest_open: (usize, Generation),
-    /// The latest that has had a batch acknowledged.
+    /// The latest whose takeover has been acknowledged, or any of its batches.
     pub newest_acknowledged: usize,
     /// What was committed before the latest commit.
     committed_before: usize,

@@ -38,6 +38,21 @@ impl Session {
             (stream.openings, (stream.acknowledged + dice::within(0..2)).clamp(1, last), last)
         };
 
+        let takeover = producer.takeover().await?;
+        tokio::spawn(async move {
+            if takeover.await.is_ok() {
+                let stream = &mut world.audit().ledger.streams[index];
+                stream.newest_acknowledged = stream.newest_acknowledged.max(opening);
+            }
+        });
+        // Some streams only fence the older ones.
+        if opening % 4 == 0 && first < last {
+            return producer.takeover().await?.await.map(drop).or_else(|error| match error.state {
+                SqlState::FENCED => Ok(()),
+                _ => Err(error),
+            });
+        }
+
         let mut acknowledgements = Vec::new();
         for offset in first..=last {
             let columns =
@@ -47,7 +62,7 @@ impl Session {
                 let is_new = offset > stream.batches.len();
                 stream.batches.extend(is_new.then(|| random_batch(index, offset, &columns)));
                 Mark::BatchRepeated.hit_if(offset <= stream.committed);
-                // A newer stream fences it for the rest of that generation, and for good once it has had a batch acknowledged.
+                // A newer stream fences it for the rest of that generation, and for good once its takeover is acknowledged.
                 let by_opening = (stream.newest_open.0 > contemporaries).then_some(stream.newest_open.1);
                 let for_good = (stream.newest_acknowledged > contemporaries).then_some(Generation(u64::MAX));
                 (stream.batches[offset - 1].clone(), for_good.or(by_opening), is_new)
