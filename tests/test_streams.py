@@ -176,6 +176,26 @@ def test_a_newer_stream_fences_the_older(cluster, worker):
     assert logged(cluster) == [1, 2, 3]
 
 
+def test_a_stream_without_batches_fences_the_older_through_a_loss(cluster):
+    names = [f"p{number}" for number in range(8)]
+    older = [Stream(cluster, "log", LOG, name) for name in names]
+    for stream, name in zip(older, names):
+        stream.send(1, [(1,)])
+        stream.await_offset(1)
+        newer = Stream(cluster, "log", LOG, name)
+        newer.writer.done_writing()
+        assert newer.reader.read() is None
+        newer.writer.close()
+    for name in "worker-1", "worker-2":
+        cluster.stop(cluster.node(name), signal.SIGKILL)
+    until(lambda: set(cluster.shares()) == {"worker-0"}, "the last worker has taken over")
+    for stream in older:
+        with pytest.raises(pa.ArrowException, match="(?i)aborted|unavailable"):
+            stream.send(2, [(666,)])
+            stream.await_offset(2)
+    assert logged(cluster) == [1] * len(names)
+
+
 def test_a_stream_that_was_left_at_a_hung_worker_does_not_fence_the_newer_one(cluster):
     first = log_stream(cluster, [1])
     first.await_offset(1)

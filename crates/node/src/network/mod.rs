@@ -82,7 +82,7 @@ pub(crate) enum Purpose {
 /// What a stream gets as it is first opened, and must present to be resumed at another home.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fence {
-    /// Each stream that takes over from another has a higher one, which is committed with its first batch. 0 if it never took over.
+    /// Each stream that takes over from another has a higher one, which is committed ahead of its batches. 0 if it never took over.
     pub rank: u64,
     /// The name by which its producer knows the table.
     pub table: String,

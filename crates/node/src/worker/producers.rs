@@ -105,8 +105,8 @@ struct StreamId {
 
 #[derive(Clone)]
 struct Position {
-    /// The only stream that may send.
-    newest_stream: StreamId,
+    /// The only stream that may send. None while all have been refused.
+    newest_stream: Option<StreamId>,
     /// The rank of its [`Fence`], or before any has opened the one that is committed.
     rank: u64,
     /// The last offset admitted.
@@ -254,7 +254,7 @@ impl Shared {
         let Position { newest_stream: newest, rank, token: latest, renames, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
             let first = Position {
-                newest_stream: stream,
+                newest_stream: None,
                 rank,
                 offset,
                 token: committed,
@@ -277,18 +277,18 @@ impl Shared {
                 None => {
                     let first = assignment.terms.generation.0 << RANK_COUNTER_BITS;
                     (
-                        !is_outdated(token, position.token) && stream >= position.newest_stream,
+                        !is_outdated(token, position.token) && Some(stream) >= position.newest_stream,
                         first.max(position.rank) + 1,
                     )
                 }
             };
             if is_newest {
-                (position.newest_stream, position.rank) = (stream, rank);
+                (position.newest_stream, position.rank) = (Some(stream), rank);
                 position.token = token_after(position.token, token, snapshot.commit.epoch);
             }
             position.clone()
         };
-        if newest > stream && (newest.number < stream.number || token == Token::Wanted) {
+        if newest.is_some_and(|it| it > stream && (it.number < stream.number || token == Token::Wanted)) {
             let reason = format!("another stream of producer \"{}\" was opened while this one was held up", key.1);
             return Err(SqlState::FENCED.error(reason));
         }
@@ -298,7 +298,7 @@ impl Shared {
         if token == Token::Wanted || !is_own(latest) && latest != committed || latest & !ADOPTED > of_name {
             commit_token(&assignment, &key, &by_name).await?;
         }
-        let fence = Fence { rank: if newest == stream { rank } else { 0 }, table: table.into() };
+        let fence = Fence { rank: if newest == Some(stream) { rank } else { 0 }, table: table.into() };
         let opened = Opened { admitted: page.last, token: latest, fence };
         Ok((
             AtHome {
@@ -541,7 +541,7 @@ impl AtHome {
     /// The producer's offset, unless this stream has been fenced.
     fn own_offset<'a>(&self, positions: &'a mut BTreeMap<Key, Position>) -> Result<&'a mut Offset> {
         let (position, name) = (positions.get_mut(&self.key).expect("an open stream has a position"), &self.key.1);
-        if position.newest_stream != self.stream {
+        if position.newest_stream != Some(self.stream) {
             return Err(taken_over(name));
         } else if position.token > 0 && position.renames != self.renames {
             return Err(unavailable("the table has had another name since this stream was opened: connect again"));

@@ -62,7 +62,7 @@ pub struct Stream {
     pub committed: usize,
     /// How many streams have begun to open.
     pub openings: usize,
-    /// The latest of those that has opened, and the generation that had last committed then.
+    /// The latest of those that has opened, and the generation that had last committed when it began to.
     pub newest_open: (usize, Generation),
     /// The latest whose takeover has been acknowledged, or any of its batches.
     pub newest_acknowledged: usize,

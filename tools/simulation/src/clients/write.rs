@@ -28,11 +28,14 @@ impl Session {
             stream.openings += 1;
             stream.openings
         };
+        // Read first, as the home's answer may arrive after its generation has ended.
+        let generation = || world.audit().latest().expect("a commit").commit.generation;
+        let began_in = generation();
         let mut producer = self.worker.produce(table, &index.to_string(), Duration::ZERO).await?;
-        let opened_in = world.audit().latest().expect("a commit").commit.generation;
+        let opened_in = generation();
         let (contemporaries, first, last) = {
             let stream = &mut world.audit().ledger.streams[index];
-            stream.newest_open = stream.newest_open.max((opening, opened_in));
+            stream.newest_open = stream.newest_open.max((opening, began_in));
             let is_loaded_once = matches!(PRODUCERS[index], Table::Static | Table::Counters);
             let last = if is_loaded_once { 1 } else { stream.batches.len() + dice::within(1..10) };
             (stream.openings, (stream.acknowledged + dice::within(0..2)).clamp(1, last), last)
