@@ -32,15 +32,33 @@ impl Session {
             stream.openings += 1;
             stream.openings
         };
+        // Read first, as the home's answer may arrive after its generation has ended.
+        let generation = || world.audit().latest().expect("a commit").commit.generation;
+        let began_in = generation();
         let mut producer = self.worker.produce(table, &index.to_string(), Duration::ZERO).await?;
-        let opened_in = world.audit().latest().expect("a commit").commit.generation;
+        let opened_in = generation();
         let (contemporaries, first, last) = {
             let stream = &mut world.audit().ledger.streams[index];
-            stream.newest_open = stream.newest_open.max((opening, opened_in));
+            stream.newest_open = stream.newest_open.max((opening, began_in));
             let is_loaded_once = matches!(PRODUCERS[index], Table::Static | Table::Counters);
             let last = if is_loaded_once { 1 } else { stream.batches.len() + dice::within(1..10) };
             (stream.openings, (stream.acknowledged + dice::within(0..2)).clamp(1, last), last)
         };
+
+        let takeover = producer.takeover().await?;
+        tokio::spawn(async move {
+            if takeover.await.is_ok() {
+                let stream = &mut world.audit().ledger.streams[index];
+                stream.newest_acknowledged = stream.newest_acknowledged.max(opening);
+            }
+        });
+        // Some streams only fence the older ones.
+        if opening % 4 == 0 && first < last {
+            return producer.takeover().await?.await.map(drop).or_else(|error| match error.state {
+                SqlState::FENCED => Ok(()),
+                _ => Err(error),
+            });
+        }
 
         let mut acknowledgements = Vec::new();
         for offset in first..=last {
@@ -51,7 +69,7 @@ impl Session {
                 let is_new = offset > stream.batches.len();
                 stream.batches.extend(is_new.then(|| random_batch(index, offset, &columns)));
                 Mark::BatchRepeated.hit_if(offset <= stream.committed);
-                // A newer stream fences it for the rest of that generation, and for good once it has had a batch acknowledged.
+                // A newer stream fences it for the rest of that generation, and for good once its takeover is acknowledged.
                 let by_opening = (stream.newest_open.0 > contemporaries).then_some(stream.newest_open.1);
                 let for_good = (stream.newest_acknowledged > contemporaries).then_some(Generation(u64::MAX));
                 (stream.batches[offset - 1].clone(), for_good.or(by_opening), is_new)
