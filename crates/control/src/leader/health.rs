@@ -202,6 +202,12 @@ impl Health {
             wanted
                 .extend(suspected.chain(record.debts.owed.keys()).chain([&Probe::Ping]).map(|probe| (worker, *probe)));
         }
+        // Idle workers upload nothing, so only a probe shows whether the store is as slow for them as for one that is kept out.
+        let upload = Probe::object(0);
+        if self.workers.values().any(|record| record.debts.owed.get(&upload).is_some_and(Option::is_some)) {
+            self.inquiries.entry(upload).or_default().suspected_at = now;
+            wanted.extend(fit.iter().take(WITNESSES).map(|worker| (*worker, upload)));
+        }
         for (&probe, Inquiry { failures, .. }) in self.inquiries.iter().filter(|(_, it)| !it.failures.is_empty()) {
             let witnesses = fit.iter().filter(|worker| !failures.contains_key(worker)).take(WITNESSES);
             wanted.extend(failures.keys().chain(witnesses).map(|worker| (*worker, probe)));

@@ -197,9 +197,12 @@ fn a_store_that_is_slow_for_all_keeps_out_only_a_newcomer_that_has_lost_it() {
         |name, probe, _| if probe == OBJECT { [5_000, NEVER][usize::from(name == "c")] } else { 0 },
     ];
     for (store, owners) in stores.into_iter().zip(["aaccbb", ""]) {
-        let mut story = Story::running(true);
-        story.probe_takes = store;
-        assert_eq!(starts(story.connect("c").suspicion(&["a", "b"], OBJECT, 120_000)), owners);
+        // Members that are idle have no uploads to complain of.
+        for complaining in [&["a", "b"][..], &[]] {
+            let mut story = Story::running(true);
+            story.probe_takes = store;
+            assert_eq!(starts(story.connect("c").suspicion(complaining, OBJECT, 120_000)), owners);
+        }
     }
 }
 
