@@ -511,6 +511,8 @@ def test_the_status_and_the_leaders_log_say_what_stalled_commits_wait_for(stack,
     stack.callback(released.set)
     bucket.delay = lambda method, path: method == "PUT" and f"/{held}/" in path and released.wait()
     relay.drops = lambda *_: held == "etcd" and not released.wait()
+    # A worker with nothing to store holds up no commit.
+    write = in_background(patiently, cluster.sql, upsert(100)) if held == "objects" else None
     culprit = {
         "objects": r"waiting for worker-. \(.*the store.*\), worker-. \(.*the store.*\) to write",
         "commits": r"waiting for the leader's requests .*: .*the store",
@@ -519,6 +521,8 @@ def test_the_status_and_the_leaders_log_say_what_stalled_commits_wait_for(stack,
     until(lambda: any(re.search(culprit, line) for line in cluster.logged("no commit for")), "the leader's log says why")
     until(lambda: re.search(culprit, status(cluster)), "the status says why")
     released.set()
+    if write:
+        write.result()
     patiently(cluster.sql, "FLUSH")
     assert "no commit for" not in status(cluster)
 
