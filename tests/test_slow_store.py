@@ -166,3 +166,23 @@ def test_an_open_cursor_does_not_block_the_next_statement_of_its_transaction(dis
             reader.execute("FETCH 20000 FROM c")
             counted = outcome(reader, "SELECT count(*) FROM t")
             assert counted.rows == [(b"400000",)], counted.message
+
+
+def test_a_drop_waits_for_an_epoch_that_is_still_storing_a_large_write(bucket, launch):
+    """The columns that the batch lacks make it far larger than memory, so its epoch stores it in dozens of parts, in turn."""
+    cluster = launch(**bucket.flags(), workers=1, memory="128MiB")
+    cluster.sql("CREATE TABLE t (id int)", "CREATE TABLE other (id int)")
+    cluster.sql("ALTER TABLE t " + ", ".join(f"ADD COLUMN c{n} bigint" for n in range(60)))
+    batch = pa.record_batch({"id": pa.array(range(600_000), pa.int32())})
+    stream, uploads = Stream(cluster, "t", batch.schema), []
+    bucket.delay = lambda method, path: method == "PUT" and "/objects/" in path and (uploads.append(path), time.sleep(1))
+    stream.send_raw(batch, json.dumps({"offset": 1}))
+    until(lambda: len(uploads) >= 3, "the epoch is storing the batch")
+
+    drop = in_background(cluster.sql, "DROP TABLE other")
+    time.sleep(18)
+    assert not drop.done(), "the epoch was given up, or was too short"
+    bucket.delay = lambda *_: None
+    stream.await_offset(1)
+    drop.result()
+    assert cluster.value("SELECT count(*) FROM t") == batch.num_rows

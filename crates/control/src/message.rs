@@ -64,6 +64,8 @@ pub enum ToLeader {
     Received(BTreeMap<Incarnation, Transfer>),
     /// The age of an upload that a commit waits for, which is overdue though none has failed; and the bytes of all uploads in flight.
     OverdueUpload(Duration, u64),
+    /// An epoch has stored some of its changes, which were too large for memory. So that epoch may be long, but it doesn't hang.
+    Spilled,
     /// A link between it and this process has fallen silent.
     Silence(Incarnation),
     /// The answer to a [`FromLeader::Check`], for each of those peers.

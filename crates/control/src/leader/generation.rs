@@ -353,10 +353,10 @@ impl LiveGeneration {
         later.chain([&self.uncommitted]).any(|contents| !contents.drops.is_empty())
     }
 
-    /// Whether a drop waits for an epoch that hangs, although the store has answered since `store_down_at`. A drop that is in the
+    /// Whether a drop waits for an epoch that hangs, and has had no good reason to since `excused_at`. A drop that is in the
     /// generation's first barrier can get no further ahead.
-    pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration, store_down_at: Duration) -> bool {
-        self.cadence.running().is_some_and(|(_, since)| now >= since.max(store_down_at) + HUNG_AFTER)
+    pub(crate) fn hangs_ahead_of_a_drop(&self, now: Duration, excused_at: Duration) -> bool {
+        self.cadence.running().is_some_and(|(_, since)| now >= since.max(excused_at) + HUNG_AFTER)
             && self.has_drops_after(self.terms.epoch().next())
     }
 

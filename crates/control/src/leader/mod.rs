@@ -125,8 +125,8 @@ pub struct Leader {
     /// What each generation must define first, until one has committed.
     replanning: Vec<Definition>,
     has_reserve: bool,
-    /// When no member last had an answer from the store.
-    store_down_at: Duration,
+    /// When a long epoch last had a reason that no recovery would remove: no member had an answer from the store, or one was spilling.
+    epoch_excused_at: Duration,
     stall: Stall,
     clocks: clocks::LeaderClocks,
     next_tick: Duration,
@@ -171,7 +171,7 @@ impl Leader {
             mended: BTreeMap::new(),
             replanning: Vec::new(),
             has_reserve: false,
-            store_down_at: Duration::ZERO,
+            epoch_excused_at: Duration::ZERO,
             stall: Stall::default(),
             clocks: Default::default(),
             next_tick: Duration::ZERO,
@@ -310,9 +310,9 @@ impl Leader {
             let mut troubles = self.roster.nodes.values().flat_map(|node| &node.trouble).chain(own);
             let may_lack_room = self.has_reserve && live.holds_up_a_drop(now) && troubles.any(|it| is_lack_of_room(it));
             if self.roster.health.is_store_down_for(&live.links) {
-                self.store_down_at = now;
+                self.epoch_excused_at = now;
             }
-            if may_lack_room || live.hangs_ahead_of_a_drop(now, self.store_down_at) {
+            if may_lack_room || live.hangs_ahead_of_a_drop(now, self.epoch_excused_at) {
                 let drops = live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop));
                 // First, as a cancel may name an id that was never committed, and that a waiting command would get.
                 self.commands.splice(..0, drops);
@@ -414,6 +414,7 @@ impl Leader {
             ToLeader::Received(transfers) => {
                 self.narrow_links.received(now, node.introduction.addresses.peer.incarnation, transfers)
             }
+            ToLeader::Spilled => self.epoch_excused_at = now,
             ToLeader::OverdueUpload(age, bytes) => {
                 let Phase::Running(live) = &self.phase else { return };
                 out.extend(self.slow_uploads.upload_is_overdue(now, link, (age, bytes), &live.links));

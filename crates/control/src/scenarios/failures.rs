@@ -144,3 +144,14 @@ fn an_epoch_is_given_up_for_a_drop_only_if_it_hangs_while_the_store_answers() {
     assert_eq!(story.say("a", pinged(true)).say("b", pinged(true)).wait(14_000).generation, first);
     assert!(story.wait(2_000).generation > first);
 }
+
+#[test]
+fn an_epoch_is_not_given_up_for_a_drop_while_it_stores_its_changes() {
+    let mut story = Story::running(true);
+    let first = story.create("t", None).wait(1000).generation;
+    story.hang().drop_table("t", false);
+    for _ in 0..5 {
+        assert_eq!(story.say("b", ToLeader::Spilled).wait(14_000).generation, first);
+    }
+    assert!(story.wait(2_000).generation > first);
+}

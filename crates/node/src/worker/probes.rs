@@ -39,6 +39,9 @@ impl Shared {
         if let Some((age, bytes)) = store.bucket().overdue_upload() {
             leader.post(&ToLeader::OverdueUpload(age, bytes));
         }
+        if store.take_has_spilled() {
+            leader.post(&ToLeader::Spilled);
+        }
         self.read_speed().into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));
         let received = self.environment.transfers.take();
         if !received.is_empty() {

@@ -83,6 +83,9 @@ impl RunWriter {
                 layers[index].extend(run.map(|run| Arc::new(Run { layer, ..run })));
             }
         }
+        if self.errand == Errand::Spill {
+            self.shared.objects.store.note_spill();
+        }
         Ok(sums.into_iter().zip(layers).map(|(bulk, runs)| Trace::new(bulk.layout, runs)).collect())
     }
 }

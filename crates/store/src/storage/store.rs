@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +46,8 @@ pub struct Store {
     memory: Arc<MemoryCache>,
     pub(crate) disk: Arc<DiskCache>,
     reads: Arc<Mutex<CacheStats>>,
+    /// See [`Self::take_has_spilled`].
+    has_spilled: Arc<AtomicBool>,
     manifests: Arc<Mutex<RecentManifests>>,
     manifest_reader: Arc<ManifestReader>,
     catalogs: Arc<tokio::sync::Mutex<Catalogs>>,
@@ -128,6 +131,7 @@ impl Store {
             memory,
             disk,
             reads: Arc::default(),
+            has_spilled: Arc::default(),
             manifests: Arc::default(),
             manifest_reader: Arc::default(),
             catalogs: Arc::default(),
@@ -147,6 +151,15 @@ impl Store {
     /// Sets the capacity of the memory cache, and evicts what no longer fits.
     pub fn resize_cache(&self, bytes: u64) {
         self.memory.set_capacity(bytes);
+    }
+
+    pub(crate) fn note_spill(&self) {
+        self.has_spilled.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether an epoch has stored [some of its changes](crate::RunWriter::for_spills) since this was last asked.
+    pub fn take_has_spilled(&self) -> bool {
+        self.has_spilled.swap(false, Ordering::Relaxed)
     }
 
     /// The present capacity of the memory cache, in bytes.
