@@ -49,6 +49,9 @@ A worker that has received too many layers now holds back only its own scans of 
 The bound assumes that the stream goes on as it has for the last two seconds, which a trial assumes too. It also assumes that a change costs a flow at most 1 µs more than a scanned row. That is about what flushing and merging
 one row takes, and it is all that admission knows of merges. It is too little for a lookup that reads the disk, but the state of a build of under a second is still in memory. A large relation that is only probed may not be.
 
+**The bound misses a filter that no stored row passes yet.** A view with `WHERE at > <the moment of its creation>`, and 60,000 hashes for each row that passes, had a bound of 9 ms, and its `CREATE` succeeded.
+A trial would have met such rows, and kept it out. Another view stayed within 2.1 s (debug build, one run). A filter that begins some seconds later escapes a trial too.
+
 ## What the tests found
 
 With the changed timing, one of sixteen views that don't all fit was neither ready nor refused after five minutes. It had failed a trial, and was then excused whenever it was behind, as its backlog didn't grow.

@@ -79,3 +79,5 @@ A worker whose manifest would be the same reports the last one again. Four idle 
 A manifest is written anew if any object has been named since, as a pinned commit keeps a worker's objects only up to its manifest's number, and a receiver may list them.
 
 The price is that an idle worker's trouble with the bucket holds up no commit, and so may show only at its next write. The leader still lists the bucket each second.
+
+One rule had leaned on those writes. A newcomer that finds the bucket slow gets more time if the members find it slow too, and idle members never did: it stayed out. Two members now make the same probe (`control/leader/health.rs`).
