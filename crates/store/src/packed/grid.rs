@@ -1,5 +1,7 @@
 //! Integers as few bits as they need. Sorting and packing both start from this.
 
+use seamline_core::ones::are_known_ones;
+
 use crate::wide::wide;
 
 /// Some integers all lie at `base + step * offset`, with offsets below `2^bits`.
@@ -18,7 +20,7 @@ pub(crate) struct Grid {
 impl Grid {
     pub fn of(values: &[i64]) -> Self {
         const FEW_BITS: u32 = 12;
-        let (base, max) = extremes(values);
+        let (base, max) = if are_known_ones(values) { (1, 1) } else { extremes(values) };
         let span = if base < max { max.abs_diff(base) } else { 0 };
         let plain = Self::new(base, 1, span);
         if plain.bits <= FEW_BITS {

@@ -1,5 +1,6 @@
 //! Integers as fixed-width offsets on a grid, so that any one is read in place with a single load.
 
+use std::array::from_fn;
 use std::ops::Range;
 
 use arrow::buffer::NullBuffer;
@@ -10,6 +11,8 @@ use crate::wide::wide;
 
 /// A load of eight bytes holds this many bits, wherever in a byte they start.
 const MAX_UNALIGNED_BITS: u32 = 56;
+/// Packing writes eight values and whole words at a time, and so up to this far beyond its last value.
+const SPARE_BYTES: usize = 64;
 
 /// Where some packed integers lie in a block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,7 +34,7 @@ impl Plane {
         let plane = Self { base: grid.base, step: grid.step, bits, start: out.len() };
         if bits > 0 {
             let end = plane.start + (values.len() * bits as usize).div_ceil(8);
-            out.resize(end + 8, 0);
+            out.resize(end + SPARE_BYTES, 0);
             pack_offsets(values, grid, plane, &mut out[plane.start..]);
             out.truncate(end);
         }
@@ -77,50 +80,93 @@ impl Plane {
 }
 
 wide! {
-    /// `out` has eight bytes to spare.
+    /// `out` has [`SPARE_BYTES`] more than they need.
     fn pack_offsets(values: &[i64], grid: Grid, plane: Plane, out: &mut [u8]) {
-        let (bits, mask) = (plane.bits, plane.mask());
-        let (mut at, mut word, mut filled) = (0, 0, 0);
-        let mut offsets = [0; 256];
-        for values in values.chunks(offsets.len()) {
+        let (bits, mask, mut offsets) = (plane.bits as usize, plane.mask(), [0; 256]);
+        for (first, values) in (0..).step_by(offsets.len()).zip(values.chunks(offsets.len())) {
             for (offset, &value) in offsets.iter_mut().zip(values) {
                 *offset = grid.offset(value) & mask;
             }
-            // Neighbours are joined by vectors while they fit in one store, as the stores go one by one.
-            let (mut len, mut bits) = (values.len(), bits);
-            while bits * 2 <= MAX_UNALIGNED_BITS && len.is_multiple_of(2) {
-                let mut pairs = [0; 128];
-                for (pair, [low, high]) in pairs.iter_mut().zip(offsets[..len].as_chunks().0) {
-                    *pair = low | high << bits;
-                }
-                (len, bits) = (len / 2, bits * 2);
-                offsets[..len].copy_from_slice(&pairs[..len]);
-            }
-            // Each store writes a whole word, and the next one starts at the first byte that isn't yet full.
-            for &offset in &offsets[..len] {
-                word |= offset << filled;
-                filled += bits;
-                out[at..at + 8].copy_from_slice(&word.to_le_bytes());
-                at += filled as usize / 8;
-                word = word.unbounded_shr(filled & !7);
-                filled %= 8;
-            }
+            let len = values.len().next_multiple_of(8);
+            offsets[values.len()..len].fill(0);
+            pack_eights(bits, offsets[..len].as_chunks().0, &mut out[first / 8 * bits..]);
         }
     }
 }
 
+/// Eight offsets take a whole number of bytes. Each width has a loop of its own, in which all shifts are constants.
+fn pack_eights(bits: usize, eights: &[[u64; 8]], out: &mut [u8]) {
+    fn pack<const BITS: usize>(eights: &[[u64; 8]], out: &mut [u8]) {
+        for (number, eight) in eights.iter().enumerate() {
+            let mut words = [0u64; 9];
+            for (place, &offset) in eight.iter().enumerate() {
+                let (word, shift) = (place * BITS / 64, place * BITS % 64);
+                words[word] |= offset << shift;
+                if shift + BITS > 64 {
+                    words[word + 1] |= offset >> (64 - shift);
+                }
+            }
+            let places = out[number * BITS..][..BITS.next_multiple_of(8)].as_chunks_mut().0;
+            places.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
+        }
+    }
+    macro_rules! by_width {
+        ($($width:literal)*) => {
+            match bits {
+                $($width => pack::<$width>(eights, out),)*
+                _ => unreachable!("a plane of {bits} bits"),
+            }
+        };
+    }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39 40
+        41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 64)
+}
+
+/// Eight values take a whole number of bytes, so every eight are found at the same places within theirs.
+#[inline]
+fn unpack_eights<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert: impl Fn(i64) -> T) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("avx512dq") {
+        // SAFETY: the processor has those instructions.
+        return unsafe { unpack_by_shuffles(of, first, out, convert) };
+    }
+    unpack_by_loads(of, first, out, convert)
+}
+
 wide! {
-    /// Eight values take a whole number of bytes, so every eight are found at the same places within theirs.
-    fn unpack_eights<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert: impl Fn(i64) -> T) {
-        let places: [_; 8] = std::array::from_fn(|value| (value * of.bits / 8).min(56));
-        let shifts: [_; 8] = std::array::from_fn(|value| (value * of.bits % 8) as u64);
+    fn unpack_by_loads<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert: impl Fn(i64) -> T) {
+        let (places, shifts) = of.places_of_eight();
         for (eight, values) in (first..).zip(out) {
-            let bytes: &[u8; 64] = of.bytes[eight * of.bits..].first_chunk().expect("bytes to spare");
+            let bytes = of.bytes_of_eight(eight);
             for value in 0..8 {
                 let word = u64::from_le_bytes(*bytes[places[value]..].first_chunk().expect("eight bytes"));
                 let offset = word >> shifts[value] & of.mask;
                 values[value] = convert(of.base.wrapping_add(offset.wrapping_mul(of.step) as i64));
             }
+        }
+    }
+}
+
+/// One shuffle of bytes does what eight loads do.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512vbmi,avx512dq")]
+fn unpack_by_shuffles<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert: impl Fn(i64) -> T) {
+    use std::arch::x86_64::*;
+    use std::mem::transmute;
+    // SAFETY: any 64 bytes are a vector.
+    let vector = |words| unsafe { transmute::<[u64; 8], __m512i>(words) };
+    let (places, shifts) = of.places_of_eight();
+    let places = vector(places.map(|place| place as u64 * 0x0101_0101_0101_0101 + 0x0706_0504_0302_0100));
+    let (shifts, [mask, step, base]) = (vector(shifts), [of.mask, of.step, of.base as u64].map(|it| vector([it; 8])));
+    for (eight, values) in (first..).zip(out) {
+        // SAFETY: the same.
+        let bytes = unsafe { transmute::<[u8; 64], __m512i>(*of.bytes_of_eight(eight)) };
+        let offsets = _mm512_and_si512(_mm512_srlv_epi64(_mm512_permutexvar_epi8(places, bytes), shifts), mask);
+        let integers = _mm512_add_epi64(_mm512_mullo_epi64(offsets, step), base);
+        // SAFETY: any 64 bytes are eight integers.
+        let integers = unsafe { transmute::<__m512i, [i64; 8]>(integers) };
+        for (value, integer) in values.iter_mut().zip(integers) {
+            *value = convert(integer);
         }
     }
 }
@@ -141,6 +187,17 @@ impl Integers<'_> {
         let bit = row * self.bits;
         let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
         self.base.wrapping_add((word >> (bit % 8) & self.mask).wrapping_mul(self.step) as i64)
+    }
+
+    /// For each of eight values in a row, the byte of theirs at which its word starts, and the bit of that word at which it does.
+    #[inline(always)]
+    fn places_of_eight(self) -> ([usize; 8], [u64; 8]) {
+        (from_fn(|value| (value * self.bits / 8).min(56)), from_fn(|value| (value * self.bits % 8) as u64))
+    }
+
+    #[inline(always)]
+    fn bytes_of_eight(&self, eight: usize) -> &[u8; 64] {
+        self.bytes[eight * self.bits..].first_chunk().expect("bytes to spare")
     }
 
     /// Has the processor start to fetch the first bytes of some rows into its cache.
@@ -214,6 +271,9 @@ mod tests {
             let (first, mut unpacked) = (rng.random_range(0..50), vec![0; rng.random_range(0..=250)]);
             integers.unpack(first, &mut unpacked, |value| value);
             assert_eq!(unpacked, values[first..][..unpacked.len()]);
+            let mut eights = vec![[0; 8]; (bytes.len().saturating_sub(65) / 64).min(30)];
+            unpack_by_loads(integers, 0, &mut eights, |value| value);
+            assert_eq!(eights.as_flattened(), &values[..eights.len() * 8]);
         }
     }
 }
