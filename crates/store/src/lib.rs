@@ -49,7 +49,7 @@ pub use bucket::{
 pub use bundle::{Bundle, Bundler, Grouping};
 pub use executor::{Class, Executor, Pool, Threads};
 pub use layout::Layout;
-pub use order::{Key, Rows, Sorting, sort};
+pub use order::{Key, Rows, Sorting, are_same_bytes, sort};
 pub use read::filter::RuntimeFilter;
 pub use read::local_index::{Indexed, KeyHash, LocalIndex, Unindexed};
 pub use read::lookup::{Found, Located};

@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
 use foldhash::quality::RandomState;
 use seamline_core::Changes;
+use seamline_store::are_same_bytes;
 
 use super::integer_index::{IntegerIndex, NO_MATCH};
 
@@ -77,7 +78,7 @@ impl BytesIndex {
         // All are located before any is compared, so that their cache misses overlap.
         let hits = found.iter().enumerate().filter(|(_, own)| **own != NO_MATCH);
         for (row, ours) in Vec::from_iter(hits.map(|(row, &own)| (row, self.keys.get(own as usize)))) {
-            if ours != theirs.get(row) {
+            if !are_same_bytes(ours, theirs.get(row)) {
                 found[row] = NO_MATCH;
             }
         }

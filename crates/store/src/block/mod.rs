@@ -27,6 +27,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use seamline_core::dictionary::as_encoded;
 use seamline_core::ipc::column_bytes;
+use seamline_core::ones::are_known_ones;
 use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -132,7 +133,10 @@ impl Block {
                 unpacked_bytes: decoded_bytes(sorted) as u64,
                 columns: changes.columns.len() as u32,
                 net_rows: changes.net_rows(),
-                retractions: changes.weights.iter().filter(|&&weight| weight < 0).count() as u64,
+                retractions: match are_known_ones(&changes.weights) {
+                    true => 0,
+                    false => changes.weights.iter().map(|&weight| weight as u64 >> 63).sum(),
+                },
             },
             partitions: sorted.by_partition().map(|(partition, rows)| (partition, rows.end)).collect(),
             columns: (0..changes.columns.len()).map(pack_column).collect(),
@@ -275,10 +279,14 @@ impl Block {
         let last_key = || self.columns(&order[..key_columns]).key_within(partition, rows.end - 1, bound.len());
         match partition.cmp(&bound.partition()) {
             Ordering::Less => rows.end,
-            Ordering::Equal if !bound.is_start() && !rows.is_empty() => match last_key().successor() <= *bound {
-                true => rows.end,
-                false => self.columns(order).first_from(partition, rows, bound),
-            },
+            Ordering::Equal if !bound.is_start() && !rows.is_empty() => {
+                match order.first().and_then(|&by| self.column(by).side_of(bound)) {
+                    Some(Ordering::Less) => rows.end,
+                    Some(_) => rows.start,
+                    None if last_key().successor() <= *bound => rows.end,
+                    None => self.columns(order).first_from(partition, rows, bound),
+                }
+            }
             _ => rows.start,
         }
     }

@@ -10,7 +10,9 @@ use arrow::downcast_primitive_array;
 use seamline_core::dictionary;
 use seamline_core::plan::SortKey;
 
+use super::Key;
 use crate::packed::{Dictionary, Integers, Prefix, Strings};
+use crate::wide::wide;
 
 /// A column in a given direction.
 pub(crate) struct Column<'a> {
@@ -198,6 +200,8 @@ impl<'a> Column<'a> {
             Values::I64(values) => return Cow::Borrowed(values),
             Values::I32(values) => values.iter().map(|&value| value.into()).collect(),
             Values::I128(values) => values.iter().map(|&value| value as i64).collect(),
+            Values::I16(values) => values.iter().map(|&value| value.into()).collect(),
+            Values::F64(bits) => bits.iter().map(|&bits| float_order(bits)).collect(),
             values => (0..len).map(|row| values.integer(row) as i64).collect(),
         })
     }
@@ -216,8 +220,7 @@ impl<'a> Column<'a> {
     /// Their high 64 bits, unless all fit in the low ones.
     pub fn high_halves(&self) -> Option<Vec<i64>> {
         let Values::I128(values) = self.values else { return None };
-        let excess = values.iter().fold(0, |excess, &value| excess | ((value >> 64) as i64 ^ (value as i64 >> 63)));
-        (excess != 0).then(|| values.iter().map(|&value| (value >> 64) as i64).collect())
+        (!all_fit_64_bits(values)).then(|| values.iter().map(|&value| (value >> 64) as i64).collect())
     }
 
     #[inline]
@@ -233,6 +236,23 @@ impl<'a> Column<'a> {
             (ours, theirs) => compare_strings(ours.bytes(row), theirs.bytes(other_row)),
         };
         if self.descending { order.reverse() } else { order }
+    }
+
+    /// Whether the two rows of each of some `pairs` are equal.
+    #[inline]
+    pub fn are_all_equal(&self, mut pairs: impl Iterator<Item = [usize; 2]>) -> bool {
+        let Some((offsets, buffer)) = self.adjacent_strings() else {
+            return pairs.all(|[row, other]| self.compare(row, self, other).is_eq());
+        };
+        let string = |row: usize| &buffer[offsets[row] as usize..offsets[row + 1] as usize];
+        pairs.all(|[row, other]| are_same_bytes(string(row), string(other)))
+    }
+
+    /// On which side of `bound` all its rows lie, if it leads their order and the range in which it is packed shows that.
+    #[inline]
+    pub fn side_of(&self, bound: &Key) -> Option<Ordering> {
+        let ((least, most), value) = (self.as_integers()?.bounds(), bound.first_integer(self)?);
+        (!(least..=most).contains(&value)).then(|| least.cmp(&value))
     }
 
     /// A row's abbreviated key: a number that never falls as rows rise in this column's order. Different rows may share one.
@@ -273,6 +293,12 @@ impl<'a> Column<'a> {
         match (self.values, self.nulls) {
             (Values::I32(values), None) => mark(changed, values),
             (Values::I64(values), None) => mark(changed, values),
+            _ if let Some((offsets, buffer)) = self.adjacent_strings() => {
+                for (changed, ends) in changed.iter_mut().skip(1).zip(offsets.windows(3)) {
+                    let [before, string] = [0, 1].map(|at| &buffer[ends[at] as usize..ends[at + 1] as usize]);
+                    *changed = *changed || !are_same_bytes(before, string);
+                }
+            }
             _ => (1..changed.len())
                 .for_each(|row| changed[row] = changed[row] || self.compare(row - 1, self, row).is_ne()),
         }
@@ -286,6 +312,7 @@ impl<'a> Column<'a> {
             (Values::I128(values), _) => {
                 self.fold(hashes, |hash, row| mix(mix(hash, values[row] as u64), (values[row] >> 64) as u64))
             }
+            (Values::F64(bits), _) => self.fold(hashes, |hash, row| mix(hash, float_order(bits[row]) as u64)),
             (values, Some(_)) => self.fold(hashes, |hash, row| mix(hash, values.integer(row) as u64)),
             (values, None) => self.fold(hashes, |hash, row| {
                 let mut rest = values.bytes(row);
@@ -310,6 +337,32 @@ impl<'a> Column<'a> {
             *hash = if self.is_null(row) { mix(*hash, 0x6e75_6c6c) } else { with_value(*hash, row) };
         }
     }
+}
+
+wide! {
+    fn all_fit_64_bits(values: &[i128]) -> bool {
+        let mut excess = 0;
+        for &value in values {
+            excess |= (value >> 64) as i64 ^ (value as i64 >> 63);
+        }
+        excess == 0
+    }
+}
+
+/// Whether two strings are equal. Those of 8 to 64 bytes, as most keys are, need no call of `memcmp`.
+#[inline(always)]
+pub fn are_same_bytes(ours: &[u8], theirs: &[u8]) -> bool {
+    #[inline(always)]
+    fn have_same_ends<const SIZE: usize>(ours: &[u8], theirs: &[u8]) -> bool {
+        (ours.first_chunk::<SIZE>() == theirs.first_chunk()) & (ours.last_chunk::<SIZE>() == theirs.last_chunk())
+    }
+    ours.len() == theirs.len()
+        && match ours.len() {
+            8..16 => have_same_ends::<8>(ours, theirs),
+            16..32 => have_same_ends::<16>(ours, theirs),
+            32..=64 => have_same_ends::<32>(ours, theirs),
+            _ => ours == theirs,
+        }
 }
 
 /// The order of two strings. Most keys differ within their first 16 bytes or end there, and then need no call of `memcmp`.

@@ -12,6 +12,7 @@ mod rows;
 mod sort;
 mod words;
 
+pub use column::are_same_bytes;
 pub use key::Key;
 pub use rows::Rows;
 pub use sort::{Sorting, sort};

@@ -8,6 +8,7 @@ use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::{Column, Key};
+use crate::wide::wide;
 
 /// Some leading columns of an order, to compare rows of one partition by.
 pub(crate) struct Columns<'a>(pub Vec<Column<'a>>);
@@ -115,18 +116,58 @@ impl<'a> Rows<'a> {
 
 /// The indices of the marks that are set. No branch depends on them, as they can't be predicted.
 pub(crate) fn indices_of(marks: &[bool]) -> Vec<u32> {
-    match marks.iter().map(|&mark| u32::from(mark)).sum::<u32>() {
-        0 => return Vec::new(),
-        all if all as usize == marks.len() => return (0..all).collect(),
-        _ => {}
+    let total = count_set(marks);
+    if total == 0 || total == marks.len() {
+        return (0..total as u32).collect();
     }
-    let (mut indices, mut count) = (vec![0; marks.len()], 0);
-    for (index, &mark) in (0..).zip(marks) {
-        indices[count] = index;
-        count += usize::from(mark);
-    }
-    indices.truncate(count);
+    let mut indices = vec![0; total + 8];
+    write_indices(marks, &mut indices);
+    indices.truncate(total);
     indices
+}
+
+wide! {
+    fn count_set(marks: &[bool]) -> usize {
+        let mut count = 0;
+        for &mark in marks {
+            count += u32::from(mark);
+        }
+        count as usize
+    }
+}
+
+/// For each byte, the places of its bits that are set, and then anything.
+static SET_BITS: [[u8; 8]; 256] = {
+    let (mut table, mut byte) = ([[0; 8]; 256], 0);
+    while byte < table.len() {
+        let (mut rest, mut count) = (byte, 0);
+        while rest != 0 {
+            table[byte][count] = rest.trailing_zeros() as u8;
+            (rest, count) = (rest & (rest - 1), count + 1);
+        }
+        byte += 1;
+    }
+    table
+};
+
+wide! {
+    /// It takes eight marks at a time, and so `indices` has eight places to spare.
+    fn write_indices(marks: &[bool], indices: &mut [u32]) {
+        let ((eights, rest), mut count) = (marks.as_chunks::<8>(), 0);
+        for (number, eight) in eights.iter().enumerate() {
+            // One product gathers the lowest bits of all eight bytes, and another adds them up.
+            let word = u64::from_le_bytes(eight.map(u8::from));
+            let places = SET_BITS[(word.wrapping_mul(0x0102_0408_1020_4080) >> 56) as usize];
+            for (index, place) in indices[count..][..8].iter_mut().zip(places) {
+                *index = 8 * number as u32 + u32::from(place);
+            }
+            count += (word.wrapping_mul(0x0101_0101_0101_0101) >> 56) as usize;
+        }
+        for (index, &mark) in (8 * eights.len() as u32..).zip(rest) {
+            indices[count] = index;
+            count += usize::from(mark);
+        }
+    }
 }
 
 /// The first index at which `holds` fails, if it holds on just a prefix. It costs the logarithm of that prefix.

@@ -26,6 +26,10 @@ pub struct Sorting {
 impl Sorting {
     /// Sorts rows by their `numbers`, which are below `count`. There is a set for each number, even if it is empty.
     pub fn by_number(numbers: &[u32], count: usize) -> Self {
+        if count < numbers.len() / 64 && numbers.is_sorted() {
+            let bounds = (0..=count as u32).map(|number| numbers.partition_point(|&it| it < number) as u32);
+            return Self { rows: (0..numbers.len() as u32).collect(), bounds: bounds.collect() };
+        }
         let (mut rows, mut bounds) = (vec![0; numbers.len()], vec![0; count + 2]);
         numbers.iter().for_each(|&number| bounds[number as usize + 2] += 1);
         (2..bounds.len()).for_each(|number| bounds[number] += bounds[number - 1]);
@@ -115,8 +119,7 @@ impl Sorter {
             return false;
         }
         let one_in = (self.words.len() / SAMPLE).next_power_of_two() as u64;
-        let is_sampled = |word: &u64| word.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / one_in;
-        let mut sample: Vec<_> = self.words.iter().copied().filter(is_sampled).take(4 * SAMPLE).collect();
+        let mut sample = sample_by_value(&self.words, one_in, 4 * SAMPLE);
         sample.sort_unstable();
         let repeats = sample.windows(2).filter(|pair| pair[0] == pair[1]).count();
         // A sample may miss all of a few words that many rows share.
@@ -126,8 +129,8 @@ impl Sorter {
     /// Whether the rows of each tie are known to be equal in `column`, as a row and its retraction are in all. The ties must be current.
     fn keeps_all_ties(&self, column: &Column) -> bool {
         let Some((places, rows)) = &self.tied else { return false };
-        let mut pairs = places.iter().skip(1).zip(rows.windows(2)).filter(|(place, _)| !self.starts[**place as usize]);
-        pairs.all(|(_, pair)| column.compare(pair[0] as usize, column, pair[1] as usize).is_eq())
+        let pairs = places.iter().skip(1).zip(rows.windows(2)).filter(|(place, _)| !self.starts[**place as usize]);
+        column.are_all_equal(pairs.map(|(_, pair)| [pair[0] as usize, pair[1] as usize]))
     }
 
     fn add_column(&mut self, column: &Column) {
@@ -160,12 +163,14 @@ impl Sorter {
         if rows.len() < SAMPLE || column.try_strings(sampled, |string| sample.code(string) < SAMPLE as u32 / 4) {
             return self.add(|rows| Digits::of_strings(column, rows));
         }
+        if self.keeps_all_ties(column) {
+            return;
+        }
         let lengths = |rows: &[u32]| column.map_strings(indices(rows), |string| string.len as i64);
-        let longest = lengths(rows).into_iter().max().unwrap_or(0) as usize;
+        let longest = lengths(self.tied_rows()).into_iter().max().unwrap_or(0) as usize;
         for start in (0..longest.min(FIRST_BYTES)).step_by(8) {
-            self.add(|rows| Digits::of_bytes(column, rows, start));
             // Strings that begin alike are mostly the same.
-            if !self.was_refined && self.keeps_all_ties(column) {
+            if self.add_until(|rows| Digits::of_bytes(column, rows, start), |this| this.keeps_all_ties(column)) {
                 return;
             }
         }
@@ -178,6 +183,15 @@ impl Sorter {
     }
 
     fn add<'a>(&mut self, digits_of: impl Fn(&[u32]) -> Digits<'a>) {
+        self.add_until(digits_of, |_| false);
+    }
+
+    /// The same, but it stops, and says so, if the ties that are left when a word has been sorted `need_no_more`.
+    fn add_until<'a>(
+        &mut self,
+        digits_of: impl Fn(&[u32]) -> Digits<'a>,
+        need_no_more: impl Fn(&Self) -> bool,
+    ) -> bool {
         // Once a digit's highest bits have had a word to themselves, the rest must be sorted by, however slowly.
         let mut has_had_a_word = false;
         while let rows @ [_, ..] = self.tied_rows() {
@@ -193,10 +207,14 @@ impl Sorter {
                 self.bits += bits;
             }
             if bits == digits.grid.bits {
-                return;
+                return false;
             }
             self.refine();
+            if !self.tied_rows().is_empty() && need_no_more(self) {
+                return true;
+            }
         }
+        true
     }
 
     /// Sorts each tie by its words, leaving smaller ties or none.
@@ -243,6 +261,27 @@ impl Sorter {
                 numbered.into_iter().map(|((_, word), row)| (word, row)),
             );
         }
+    }
+}
+
+wide! {
+    /// All copies of about one in so many distinct `words`, up to `most` in all.
+    fn sample_by_value(words: &[u64], one_in: u64, most: usize) -> Vec<u64> {
+        let (mut sample, limit) = (Vec::new(), u64::MAX / one_in);
+        for words in words.chunks(64) {
+            let mut chosen = 0;
+            for (place, word) in words.iter().enumerate() {
+                chosen |= u64::from(word.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) <= limit) << place;
+            }
+            while chosen != 0 {
+                sample.push(words[chosen.trailing_zeros() as usize]);
+                chosen &= chosen - 1;
+                if sample.len() == most {
+                    return sample;
+                }
+            }
+        }
+        sample
     }
 }
 
