@@ -10,7 +10,8 @@ mod term_totals;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Int64Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::{Changes, dictionary};
 
@@ -24,6 +25,9 @@ const CHUNK_ROWS: usize = 2048;
 const CHUNK_BYTES: usize = 16 << 10;
 /// About what the tables take for each group, in bytes, beside its key and its sums.
 const GROUP_BYTES: usize = 32;
+/// Up to so many groups, each is added up in several lanes at once.
+const FEW_GROUPS: usize = 16;
+const LANES: usize = 4;
 
 /// The sum of some changes so far, in no order.
 pub struct Combiner {
@@ -98,6 +102,9 @@ impl Combiner {
             self.keys.push(keys);
             self.totals.resize(self.groups.len() * self.stride, 0);
         }
+        if self.groups.len() <= FEW_GROUPS && groups.len() >= 4 * LANES * FEW_GROUPS {
+            return self.add_to_few(&groups, &changes.weights, &sums);
+        }
         let (totals, stride) = (&mut self.totals[..], self.stride);
         let chunk_rows = (CHUNK_BYTES / (stride * size_of::<u64>())).clamp(CHUNK_ROWS / 16, CHUNK_ROWS);
         for (start, groups) in (0..).step_by(chunk_rows).zip(groups.chunks(chunk_rows)) {
@@ -120,12 +127,39 @@ impl Combiner {
                     &mut Sum::Decimal(word) => {
                         for (place, &value) in places().zip(&column.as_primitive::<Decimal128Type>().values()[start..])
                         {
-                            let halves = totals[place + word..].first_chunk_mut().expect("two words");
-                            let total = join(*halves).wrapping_add(value);
-                            *halves = [total as u64, (total >> 64) as u64];
+                            add_decimal(&mut totals[place + word..], value);
                         }
                     }
                     Sum::Terms(totals) => totals.add(groups, &column.as_binary().slice(start, groups.len())),
+                }
+            }
+        }
+    }
+
+    /// Adds to [`FEW_GROUPS`] at most, where a row would mostly have to wait for the one before it to store their total.
+    fn add_to_few(&mut self, groups: &[u32], weights: &ScalarBuffer<i64>, sums: &[ArrayRef]) {
+        let of_weights = sum_by_group(groups, weights, self.groups.len());
+        for (totals, weight) in self.totals.chunks_exact_mut(self.stride).zip(of_weights) {
+            totals[0] = totals[0].wrapping_add_signed(weight);
+        }
+        for (sum, column) in self.sums.iter_mut().zip(sums) {
+            let totals = self.totals.chunks_exact_mut(self.stride);
+            match sum {
+                Sum::Count(_) if column.as_primitive::<Int64Type>().values().ptr_eq(weights) => {}
+                &mut Sum::Count(word) => {
+                    let counts = sum_by_group(groups, column.as_primitive::<Int64Type>().values(), totals.len());
+                    for ((totals, count), weight) in totals.zip(counts).zip(of_weights) {
+                        totals[word] = totals[word].wrapping_add_signed(count.wrapping_sub(weight));
+                    }
+                }
+                &mut Sum::Decimal(word) => {
+                    let sums = sum_by_group(groups, column.as_primitive::<Decimal128Type>().values(), totals.len());
+                    totals.zip(sums).for_each(|(totals, sum)| add_decimal(&mut totals[word..], sum));
+                }
+                Sum::Terms(totals) => {
+                    for (start, groups) in (0..).step_by(CHUNK_ROWS).zip(groups.chunks(CHUNK_ROWS)) {
+                        totals.add(groups, &column.as_binary().slice(start, groups.len()));
+                    }
                 }
             }
         }
@@ -157,6 +191,33 @@ impl Combiner {
         }
         Changes { columns, weights: totals().map(|it| it[0] as i64).collect() }
     }
+}
+
+/// The sum of the `values` of each of `count` groups. Neighbouring rows add to different totals, which are added up last.
+fn sum_by_group<T: ArrowNativeTypeOp>(groups: &[u32], values: &[T], count: usize) -> [T; FEW_GROUPS] {
+    let mut lanes = [[T::ZERO; FEW_GROUPS]; LANES];
+    if count == 1 {
+        lanes[0][0] = values.iter().fold(T::ZERO, |sum, &value| sum.add_wrapping(value));
+        return lanes[0];
+    }
+    let mut add = |groups: &[u32], values: &[T]| {
+        for ((totals, &group), &value) in lanes.iter_mut().zip(groups).zip(values) {
+            let total = &mut totals[group as usize % FEW_GROUPS];
+            *total = total.add_wrapping(value);
+        }
+    };
+    let ((groups, last_groups), (values, last_values)) = (groups.as_chunks::<LANES>(), values.as_chunks::<LANES>());
+    groups.iter().zip(values).for_each(|(groups, values)| add(groups, values));
+    add(last_groups, last_values);
+    std::array::from_fn(|group| lanes.iter().fold(T::ZERO, |sum, totals| sum.add_wrapping(totals[group])))
+}
+
+/// Adds to the decimal in the first two of `words`.
+#[inline]
+fn add_decimal(words: &mut [u64], value: i128) {
+    let halves = words.first_chunk_mut().expect("two words");
+    let total = join(*halves).wrapping_add(value);
+    *halves = [total as u64, (total >> 64) as u64];
 }
 
 #[inline]
