@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Address, Stored};
 use crate::block::{Paged, Size};
 use crate::order::gallop;
+use crate::wide::wide;
 use crate::{Block, Key, Layout, Rows};
 
 /// The least size of the Bloom filter for each distinct key, which gives about 3% of false positives. Filters help only while
@@ -59,11 +60,11 @@ impl Index {
     /// `hashes` are those of the keys of all rows, in order. Without them, the filter passes every key.
     pub(super) fn new(blocks: &[(Block, u32)], separators: Vec<Key>, hashes: Option<Vec<u64>>) -> Self {
         let filter_of = |mut hashes: Vec<u64>| {
-            hashes.dedup();
+            dedup(&mut hashes);
             let bits = blocks.iter().map(|(block, _)| block.bytes().len()).sum::<usize>() / BYTES_PER_FILTER_BIT;
             let bits_per_key = (bits / hashes.len()).clamp(MIN_FILTER_BITS_PER_KEY, MAX_FILTER_BITS_PER_KEY);
             let mut filter = Filter::new(bits_per_key, hashes.len());
-            hashes.into_iter().for_each(|hash| _ = filter.insert_hash(remixed(hash)));
+            insert_all(&mut filter, &hashes);
             filter
         };
         let full = || Filter::from_bytes(&[u8::MAX; 32]).expect("one bucket");
@@ -249,8 +250,55 @@ fn page_list(layout: &Layout, block: &Block, Paged { bytes, pages }: &Paged) -> 
     postcard::to_stdvec(&list).ok().filter(|list| list.len() <= bytes.len() / MAX_PAGE_LIST_DIVISOR)
 }
 
+/// As `Vec::dedup`, but with no branch on whether two are equal, which can't be predicted.
+fn dedup(hashes: &mut Vec<u64>) {
+    let (mut count, mut last) = (0, hashes.first().map_or(0, |first| !first));
+    for row in 0..hashes.len() {
+        let hash = hashes[row];
+        hashes[count] = hash;
+        count += usize::from(std::mem::replace(&mut last, hash) != hash);
+    }
+    hashes.truncate(count);
+}
+
+wide! {
+    /// Sets the bits that Parquet specifies. The filter's own method makes a virtual call for each key.
+    fn insert_all(filter: &mut Filter, hashes: &[u64]) {
+        const SALTS: [u32; 8] =
+            [0x47b6_137b, 0x4497_4d91, 0x8824_ad5b, 0xa2b7_289d, 0x7054_95c7, 0x2df1_424b, 0x9efc_4947, 0x5c6b_fb31];
+        let buckets = filter.as_bytes_mut().as_chunks_mut::<4>().0.as_chunks_mut::<8>().0;
+        for &hash in hashes {
+            let hash = remixed(hash);
+            let bucket = (((hash >> 32) * buckets.len() as u64) >> 32) as usize;
+            for (word, salt) in buckets[bucket].iter_mut().zip(SALTS) {
+                *word = (u32::from_le_bytes(*word) | 1 << ((hash as u32).wrapping_mul(salt) >> 27)).to_le_bytes();
+            }
+        }
+    }
+}
+
 /// The high bits of a key's hash choose its partition, so they are nearly the same throughout a segment. The filter
 /// chooses a key's bucket by those bits too, which must therefore be made to depend on the others.
 fn remixed(hash: u64) -> u64 {
     hash.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_filter_gets_the_same_bits_from_all_keys_at_once_as_from_each() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        for len in [0, 1, 2, 100, 5000] {
+            let mut hashes = Vec::from_iter((0..len).flat_map(|_| vec![rng.random(); rng.random_range(1..4)]));
+            let [mut ours, mut theirs] = [(); 2].map(|()| Filter::new(10, len));
+            hashes.iter().for_each(|&hash| _ = theirs.insert_hash(remixed(hash)));
+            dedup(&mut hashes);
+            insert_all(&mut ours, &hashes);
+            assert_eq!((hashes.len(), ours.as_bytes()), (len, theirs.as_bytes()));
+        }
+    }
 }
