@@ -7,5 +7,6 @@ pub mod combiner;
 pub mod consolidate;
 pub mod loose;
 pub mod partitioner;
+mod pile;
 pub mod sorted;
 pub mod truncator;

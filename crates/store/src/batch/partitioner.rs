@@ -6,9 +6,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::UInt32Array;
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::Int64Type;
 use seamline_core::{Changes, Partition};
 
+use super::pile::{self, Pile};
 use crate::{Layout, Sorted, Sorting};
 
 const BUCKETS: usize = 16;
@@ -25,7 +27,8 @@ pub struct RadixPartitioner {
 #[derive(Default)]
 struct Bucket {
     partitions: Vec<Partition>,
-    parts: Vec<Changes>,
+    /// One for each column, and one for the weights.
+    piles: Vec<Box<dyn Pile>>,
     bytes: usize,
 }
 
@@ -41,14 +44,21 @@ impl RadixPartitioner {
         let shift = (self.partition_count.next_power_of_two() / BUCKETS).max(1).ilog2();
         let buckets: Vec<_> = partitions.iter().map(|&partition| u32::from(partition) >> shift).collect();
         let (dealt, mut filled) = (Sorting::by_number(&buckets, BUCKETS), Vec::new());
+        let weights: ArrayRef = Arc::new(Int64Array::new(changes.weights.clone(), None));
+        let columns = Vec::from_iter(changes.columns.iter().chain([&weights]));
+        let fitting = self.sort_bytes / changes.bytes().div_ceil(changes.len().max(1)).max(1);
         for (bucket, rows) in self.buckets.iter_mut().zip(dealt.groups()).filter(|(_, rows)| !rows.is_empty()) {
             bucket.partitions.extend(rows.iter().map(|&row| partitions[row as usize]));
-            let is_all = rows.len() == changes.len();
-            let part = if is_all { changes.clone() } else { changes.take(&UInt32Array::from(rows.to_vec())) };
-            bucket.bytes += part.bytes();
-            bucket.parts.push(part);
+            if bucket.piles.is_empty() {
+                bucket.piles = columns.iter().map(|column| pile::of_type(column.data_type())).collect();
+            }
+            // Growing copies what is there. So it goes by a factor of four while the buckets together have little.
+            let (len, full) = (bucket.partitions.len(), self.sort_rows.min(fitting).saturating_add(2 * rows.len()));
+            let room = (fitting / 8).clamp(2 * len, 4 * len).min(full.max(len + len / 8));
+            let add = |(pile, column): (&mut Box<dyn Pile>, &&ArrayRef)| pile.add(column, rows, room);
+            bucket.bytes += bucket.piles.iter_mut().zip(&columns).map(add).sum::<usize>();
             if bucket.partitions.len() >= self.sort_rows || bucket.bytes >= self.sort_bytes {
-                filled.push(std::mem::take(bucket).sort(&self.layout));
+                filled.push(sort(&self.layout, vec![std::mem::take(bucket)]));
             }
         }
         filled
@@ -61,24 +71,30 @@ impl RadixPartitioner {
 
     /// Sorts the rest. Neighbours that have few rows go together.
     pub fn finish(self) -> impl Iterator<Item = Sorted> {
-        let mut buckets = self.buckets.into_iter().filter(|bucket| !bucket.parts.is_empty()).peekable();
+        let mut buckets = self.buckets.into_iter().filter(|bucket| !bucket.piles.is_empty()).peekable();
         std::iter::from_fn(move || {
-            let mut bucket = buckets.next()?;
-            while let Some(next) = buckets.next_if(|next| {
-                bucket.partitions.len() + next.partitions.len() <= self.sort_rows
-                    && bucket.bytes + next.bytes <= self.sort_bytes
-            }) {
-                bucket.bytes += next.bytes;
-                bucket.partitions.extend(next.partitions);
-                bucket.parts.extend(next.parts);
+            let first = buckets.next()?;
+            let (mut rows, mut bytes, mut together) = (first.partitions.len(), first.bytes, vec![first]);
+            while let Some(next) = buckets
+                .next_if(|next| rows + next.partitions.len() <= self.sort_rows && bytes + next.bytes <= self.sort_bytes)
+            {
+                (rows, bytes) = (rows + next.partitions.len(), bytes + next.bytes);
+                together.push(next);
             }
-            Some(bucket.sort(&self.layout))
+            Some(sort(&self.layout, together))
         })
     }
 }
 
-impl Bucket {
-    fn sort(self, layout: &Layout) -> Sorted {
-        Sorted::in_partitions(layout, &self.partitions, &Changes::concat(&self.parts))
+fn sort(layout: &Layout, buckets: Vec<Bucket>) -> Sorted {
+    let (mut partitions, mut parts) = (Vec::new(), Vec::new());
+    for bucket in buckets {
+        let mut columns = Vec::from_iter(bucket.piles.into_iter().map(Pile::finish));
+        let weights = columns.pop().expect("weights").as_primitive::<Int64Type>().values().clone();
+        partitions.extend(bucket.partitions);
+        parts.push(Changes { columns, weights });
     }
+    let changes = Changes::concat(&parts);
+    drop(parts);
+    Sorted::in_partitions(layout, &partitions, &changes)
 }
