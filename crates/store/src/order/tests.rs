@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::*;
@@ -5,11 +6,12 @@ use arrow::compute::SortOptions;
 use arrow::row::{RowConverter, SortField};
 use rand::prelude::*;
 use seamline_core::Changes;
+use seamline_core::ones::ones;
 use seamline_core::plan::SortKey;
 
 use super::*;
 use crate::read::probes::Probes;
-use crate::{Block, Combiner, Layout, Loose, Sorted};
+use crate::{Block, Combiner, Layout, Loose, RadixPartitioner, Sorted};
 
 fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
     fn draw<T: Copy>(rng: &mut StdRng, len: usize, values: &[T]) -> Vec<Option<T>> {
@@ -175,5 +177,100 @@ fn searches_and_the_combiner_agree_with_the_sort_for_every_type() {
         let expected = Sorted::new(&groups, &changes, 1);
         assert_eq!(combiner.rows(), expected.len(), "seed {seed}");
         assert_eq!(Sorted::new(&groups, &combiner.finish(), 1), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_block_is_searched_as_its_rows_are_for_bounds_inside_and_outside_it() {
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let columns: Vec<_> = (0..2).map(|_| random_column(rng, 60)).collect();
+        let by = SortKey { column: 0, descending: rng.random(), nulls_first: rng.random() };
+        let types = columns.iter().map(|column| column.data_type().clone()).collect();
+        let layout = Layout::new(types, &[0][..rng.random_range(0..=1)], &[by]);
+        let all = Sorted::new(&layout, &Changes { columns, weights: ones(60) }, 1);
+        let start = rng.random_range(0..all.len());
+        let some = all.slice(start..rng.random_range(start..all.len()) + 1);
+        let (block, order) = (Block::pack(&some), (layout.order(), layout.key().len()));
+        let places = Vec::from_iter((0..some.len()).map(|row| some.rows(&layout).key(row)));
+        for key in (0..all.len()).map(|row| all.rows(&layout).key(row)) {
+            let len = rng.random_range(3..20);
+            for bound in [key.lower_bound(len), key.upper_bound(len), key.clone().successor(), key] {
+                let expected = places.partition_point(|place| *place < bound);
+                assert_eq!(block.first_from(order, 0, 0..some.len(), &bound), expected, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_partitioner_agrees_with_one_sort_for_every_type_and_any_weights() {
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let columns: Vec<_> = (0..3).map(|_| random_column(rng, 3_000)).collect();
+        let layout = Arc::new(Layout::new(columns.iter().map(|it| it.data_type().clone()).collect(), &[0], &[]));
+        let (mut all, partitions) = (Changes { columns, weights: ones(3_000) }, *[1, 7, 256].choose(rng).unwrap());
+        if rng.random() {
+            all = Sorted::new(&layout, &all, partitions).changes().clone();
+        }
+        let batches = Vec::from_iter((0..all.len()).step_by(rng.random_range(1..1_500)).map(|start| {
+            let batch = all.slice(start..all.len().min(start + rng.random_range(0..1_500)));
+            if rng.random_bool(0.2) { batch.negated() } else { batch }
+        }));
+        let batches = &batches[..batches.len().min(12)];
+        let (rows, bytes) = (*[50, 2_000].choose(rng).unwrap(), *[1_000, 1 << 20].choose(rng).unwrap());
+        let mut partitioner = RadixPartitioner::new(layout.clone(), partitions, rows, bytes);
+        let mut sorted = Vec::from_iter(batches.iter().flat_map(|batch| partitioner.add(batch)));
+        sorted.extend(partitioner.finish());
+        let expected = Sorted::new(&layout, &Changes::concat(batches), partitions);
+        assert_eq!(Sorted::merge(&layout, &sorted), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_sort_and_the_combiner_add_up_as_a_map_does_however_few_the_groups() {
+    use arrow::datatypes::DataType;
+    for seed in 0..100 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sums = [DataType::Int64, DataType::Decimal128(38, 10)];
+        let layout = Arc::new(Layout::new(vec![DataType::Int32], &[0], &[]).with_sums(sums));
+        let (mut expected, mut batches) = (BTreeMap::<i32, (i64, i64, i128)>::new(), Vec::new());
+        for groups in [1, 1, 3, 16, 17, 500].into_iter().take(rng.random_range(1..=6)) {
+            let len = rng.random_range(1..1_000);
+            let keys = Vec::from_iter((0..len).map(|_| rng.random_range(0..groups)));
+            let weights = if rng.random() { ones(len) } else { (0..len).map(|_| rng.random_range(1..4)).collect() };
+            let counts = if rng.random() { weights.clone() } else { (0..len).map(|_| rng.random()).collect() };
+            let amounts = Vec::from_iter((0..len).map(|_| rng.random::<i128>()));
+            for row in 0..len {
+                let (weight, count, amount) = expected.entry(keys[row]).or_default();
+                *weight += weights[row];
+                (*count, *amount) = (count.wrapping_add(counts[row]), amount.wrapping_add(amounts[row]));
+            }
+            let (keys, counts) = (Int32Array::from(keys), Int64Array::new(counts, None));
+            let columns: Vec<ArrayRef> =
+                vec![Arc::new(keys), Arc::new(counts), Arc::new(Decimal128Array::from(amounts))];
+            batches.push(Changes { columns, weights });
+        }
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(Int32Array::from_iter_values(expected.keys().copied())),
+            Arc::new(Int64Array::from_iter_values(expected.values().map(|it| it.1))),
+            Arc::new(Decimal128Array::from_iter_values(expected.values().map(|it| it.2))),
+        ];
+        let expected = Changes { columns, weights: expected.values().map(|it| it.0).collect() };
+        let mut combiner = Combiner::new(&layout).unwrap();
+        batches.iter().for_each(|batch| combiner.add(batch));
+        for rows in [combiner.finish(), Changes::concat(&batches)] {
+            assert_eq!(*Sorted::new(&layout, &rows, 1).changes(), expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn strings_that_differ_in_any_one_byte_or_in_length_are_not_the_same() {
+    for len in 0..70 {
+        let string = vec![7; len];
+        assert!(are_same_bytes(&string, &string.clone()) && !are_same_bytes(&string, &vec![7; len + 1]));
+        let changed = |at| [&string[..at], &[8], &string[at + 1..]].concat();
+        assert!((0..len).all(|at| !are_same_bytes(&string, &changed(at))), "{len}");
     }
 }
