@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::error::{INVALID_CHARACTER, unsupported};
-use crate::value::rows::Rows;
+use crate::value::rows::{Rows, reader};
 use crate::value::{Type, parse_hex};
 
 const BASE64_LINE: usize = 57;
@@ -63,7 +63,11 @@ impl Bytes {
         match self {
             Self::Append => rows.map2(|a: &[u8], b: &[u8]| Ok([a, b].concat())),
             Self::Length => rows.map(|bytes: &[u8]| Ok(bytes.len() as i32)),
-            Self::Md5 => rows.map(|bytes: &[u8]| Ok(hex::encode(Md5::digest(bytes)))),
+            Self::Md5 => rows.texts(reader(&rows.0[0]), |bytes: &[u8], out| {
+                let mut digits = [0; 32];
+                hex::encode_to_slice(Md5::digest(bytes), &mut digits).expect("two digits for each byte");
+                out.extend(digits);
+            }),
             Self::Sha256 => rows.map(|bytes: &[u8]| Ok(Sha256::digest(bytes).to_vec())),
             Self::Sha512 => rows.map(|bytes: &[u8]| Ok(Sha512::digest(bytes).to_vec())),
             Self::Encode => rows.map2(|bytes: &[u8], encoding: &str| match encoding.to_ascii_lowercase().as_str() {

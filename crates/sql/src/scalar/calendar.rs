@@ -245,6 +245,18 @@ fn truncate_all(rows: Rows) -> Result<ArrayRef> {
         Some(Unit::Micros(DAY)) => floor::<DAY>(rows),
         Some(Unit::Micros(HOUR)) => floor::<HOUR>(rows),
         Some(Unit::Micros(MINUTE)) => floor::<MINUTE>(rows),
+        Some(unit @ Unit::Months(_)) => {
+            // The calendar is slow, and most rows have the day of an earlier one.
+            let mut known = [(i64::MIN, 0); 512];
+            Rows(&rows.0[1..], rows.1).map(|at: i64| {
+                let day = at.div_euclid(DAY);
+                let (known_day, start) = &mut known[day as usize % known.len()];
+                if *known_day != day {
+                    (*known_day, *start) = (day, truncate(&unit, at)?);
+                }
+                Ok(*start)
+            })
+        }
         Some(unit) => Rows(&rows.0[1..], rows.1).map(|at| truncate(&unit, at)),
         None => rows.map2(|name, at| truncate_to(name, rows.1, at)),
     }

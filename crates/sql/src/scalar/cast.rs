@@ -10,7 +10,7 @@ use seamline_core::{Result, SqlState};
 
 use super::arithmetic::check_float;
 use crate::value::json::{Document, Jsonb, Kind};
-use crate::value::rows::{Input, Output, Rows, decimals_fit, reader};
+use crate::value::rows::{Input, Output, Rows, decimals_fit, magnitude, natives, reader};
 use crate::value::time::DAY;
 use crate::value::{Interval, Lists, Numeric, Type, parse_char, print_char};
 
@@ -133,9 +133,16 @@ fn to_scaled<'a, A: Input<'a>>(rows: Rows<'a>, convert: impl Fn(A) -> Result<i12
 fn from_scaled<'a, A: Input<'a> + ArrowNativeType + Into<i128>>(from: Type, rows: Rows<'a>) -> Result<ArrayRef> {
     let (to, scale) = (rows.1, from.digits().map_or(0, |(_, scale)| scale));
     let number = |value: A| Numeric::new(value.into(), scale.into());
+    // Values that plainly have room need no test each.
+    let all_fit = |digits: u8, to_scale: u8| {
+        let room = to_scale.checked_sub(scale).and_then(|added| digits.checked_sub(added));
+        room.is_some_and(|room| magnitude(&natives::<A>(&rows.0[0])) + 1 < 10u128.pow(room.into()))
+    };
     match (to, to.digits()) {
         (Type::Oid(_), _) => to_scaled(rows, |value: A| Ok(value.into())),
-        (Type::Decimal { scale: to_scale, .. }, _) if is_safe(from, to) => {
+        (Type::Decimal { scale: to_scale, .. }, Some((digits, _)))
+            if is_safe(from, to) || all_fit(digits, to_scale) =>
+        {
             let factor = 10i128.pow((to_scale - scale).into());
             rows.map_all(|value: A| value.into().wrapping_mul(factor))
         }

@@ -42,7 +42,18 @@ pub fn natives<T: ArrowNativeType>(array: &dyn Array) -> ScalarBuffer<T> {
 
 /// Whether all of a column's decimals fit in so many `bits` with their sign, those that NULLs hide too.
 pub fn decimals_fit(array: &dyn Array, bits: u32) -> bool {
-    natives::<i128>(array).iter().fold(0, |all, value| all | value ^ value >> 127) >> (bits - 1) == 0
+    magnitude(&natives::<i128>(array)) >> (bits - 1) == 0
+}
+
+/// A number of as many bits as the largest of `values` needs beside its sign. None is further from 0 than it is, plus one.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+pub fn magnitude<T: Copy + Into<i128>>(values: &[T]) -> u128 {
+    let (mut lows, mut highs) = (0, 0);
+    for &value in values {
+        let (low, high) = (value.into() as i64, (value.into() >> 64) as i64);
+        (lows, highs) = (lows | low ^ high >> 63, highs | high ^ high >> 63);
+    }
+    u128::from(highs as u64) << 64 | u128::from(lows as u64)
 }
 
 /// The reverse of [`natives`].
