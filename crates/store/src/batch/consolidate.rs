@@ -1,11 +1,12 @@
 //! Adding up equal rows.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, UInt32Array,
 };
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::Changes;
@@ -28,28 +29,12 @@ pub(crate) fn add_up<T: Copy>(
     let (ordered, sums) = changes.columns.split_at(layout.first_sum());
     let mut totals = Changes { columns: sums.to_vec(), weights: changes.weights.clone() };
     let mut firsts: UInt32Array = if sorting.groups().len() < changes.len() {
-        let weights: ScalarBuffer<i64> = match are_known_ones(&changes.weights) {
+        let (groups, count) = (LazyCell::new(|| sorting.numbers()), sorting.groups().len());
+        totals.columns.iter_mut().for_each(|sums| *sums = add_sums(sums, &groups, count));
+        totals.weights = match are_known_ones(&changes.weights) {
             true => sorting.bounds.windows(2).map(|ends| i64::from(ends[1] - ends[0])).collect(),
-            false => add_sets(&changes.weights, &sorting).into(),
+            false => add_integers(&changes.weights, &groups, count).into(),
         };
-        let add = |sums: &ArrayRef| -> ArrayRef {
-            match sums.data_type() {
-                // A count of a column without NULLs is the weight.
-                DataType::Int64 => Arc::new(match sums.as_primitive::<Int64Type>().values() {
-                    counts if *counts == changes.weights => Int64Array::new(weights.clone(), None),
-                    counts => add_sets(counts, &sorting).into(),
-                }),
-                DataType::Binary => {
-                    let sums = sums.as_binary::<i32>();
-                    add_terms_of_sets(&sorting, |row| terms::decode(sums.value(row)))
-                }
-                decimal => {
-                    let sums = add_sets(sums.as_primitive::<Decimal128Type>().values(), &sorting);
-                    Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
-                }
-            }
-        };
-        totals = Changes { columns: sums.iter().map(add).collect(), weights };
         Vec::from_iter(sorting.bounds[..totals.len()].iter().map(|&start| sorting.rows[start as usize])).into()
     } else if sorting.rows.is_sorted() && (keep_all || !changes.weights.contains(&0)) {
         return (lead.to_vec(), changes.clone());
@@ -105,12 +90,8 @@ pub(crate) fn add_terms<T: IntoIterator<Item = Term>>(
     count: usize,
     of: impl Fn(usize) -> T,
 ) -> ArrayRef {
-    add_terms_of_sets(&Sorting::by_number(groups, count), of)
-}
-
-fn add_terms_of_sets<T: IntoIterator<Item = Term>>(sorting: &Sorting, of: impl Fn(usize) -> T) -> ArrayRef {
     let (mut sums, mut addends, mut sum) = (BinaryBuilder::new(), Vec::new(), Vec::new());
-    for group in sorting.groups() {
+    for group in Sorting::by_number(groups, count).groups() {
         addends.clear();
         group.iter().for_each(|&row| addends.extend(of(row as usize)));
         sum.clear();
@@ -118,17 +99,6 @@ fn add_terms_of_sets<T: IntoIterator<Item = Term>>(sorting: &Sorting, of: impl F
         sums.append_value(&sum);
     }
     Arc::new(sums.finish())
-}
-
-/// The sum of each set of equal rows: the difference between the running totals at its two ends. So nothing branches on its size.
-fn add_sets<T: ArrowNativeTypeOp>(values: &[T], sorting: &Sorting) -> Vec<T> {
-    let (mut running, mut total) = (Vec::with_capacity(sorting.rows.len() + 1), T::ZERO);
-    running.push(total);
-    running.extend(sorting.rows.iter().map(move |&row| {
-        total = total.add_wrapping(values[row as usize]);
-        total
-    }));
-    sorting.bounds.windows(2).map(|ends| running[ends[1] as usize].sub_wrapping(running[ends[0] as usize])).collect()
 }
 
 fn add_integers<T: ArrowNativeTypeOp>(values: &[T], groups: &[u32], count: usize) -> Vec<T> {
