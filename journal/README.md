@@ -33,6 +33,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
 | [less-waiting](less-waiting.md) | one barrier for each stage, and admission without a trial |
+| [backfill-costs](backfill-costs.md) | cheaper packing, sorting and sums in a backfill, and what is left |
 | [explain](explain.md) | what a view will cost, before it is built |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
