@@ -10,7 +10,6 @@ use arrow::downcast_primitive_array;
 use seamline_core::dictionary;
 use seamline_core::plan::SortKey;
 
-use super::Key;
 use crate::packed::{Dictionary, Integers, Prefix, Strings};
 use crate::wide::wide;
 
@@ -246,13 +245,6 @@ impl<'a> Column<'a> {
         };
         let string = |row: usize| &buffer[offsets[row] as usize..offsets[row + 1] as usize];
         pairs.all(|[row, other]| are_same_bytes(string(row), string(other)))
-    }
-
-    /// On which side of `bound` all its rows lie, if it leads their order and the range in which it is packed shows that.
-    #[inline]
-    pub fn side_of(&self, bound: &Key) -> Option<Ordering> {
-        let ((least, most), value) = (self.as_integers()?.bounds(), bound.first_integer(self)?);
-        (!(least..=most).contains(&value)).then(|| least.cmp(&value))
     }
 
     /// A row's abbreviated key: a number that never falls as rows rise in this column's order. Different rows may share one.

@@ -57,6 +57,15 @@ impl<'a> Columns<'a> {
     }
 }
 
+impl Column<'_> {
+    /// On which side of `bound` all its rows lie, if it leads their order and the range in which it is packed shows that.
+    #[inline]
+    pub fn side_of(&self, bound: &Key) -> Option<Ordering> {
+        let ((least, most), value) = (self.as_integers()?.bounds(), bound.first_integer(self)?);
+        (!(least..=most).contains(&value)).then(|| least.cmp(&value))
+    }
+}
+
 /// Sorted rows, seen through their partitions and some leading columns of their order.
 pub struct Rows<'a> {
     partitions: &'a [Partition],
