@@ -33,7 +33,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
 | [less-waiting](less-waiting.md) | one barrier for each stage, and admission without a trial |
-| [backfill-costs](backfill-costs.md) | cheaper packing, sorting and sums in a backfill, and what is left |
+| [backfill-costs](backfill-costs.md) | the processor time of sorting, packing and merging in a backfill |
 | [explain](explain.md) | what a view will cost, before it is built |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
@@ -174,6 +174,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [past-runs](past-runs.md) | the benchmarks of earlier commits |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes since `586a21a3` cost |
 | [cost-of-format-31](cost-of-format-31.md) | what its changes gain and cost together, against the last release |
+| [cost-of-format-32](cost-of-format-32.md) | what the redesign gains and costs, on a quiet machine |
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |

@@ -36,6 +36,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A `DELETE` on a temporary table emptied the permanent one](swept-temporary-table.md)
 - [A `DROP` during an outage of the store cost a recovery](drop-in-an-outage-cost-a-recovery.md)
 - [A `DROP` took a `READ ONLY` block's rights away](drop-ended-a-blocks-reads.md)
+- [A `DROP` undid a large write that was being stored](drop-undid-a-large-write.md)
 - [A `LIMIT` changed a window's values](limit-cut-a-window.md)
 - [A `RANGE` frame with an infinite offset had the wrong rows](infinite-range-offset.md)
 - [A `TRUNCATE` took away the checks of earlier statements](truncate-dropped-checks.md)
@@ -473,6 +474,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
 - [The catalog could outgrow a smaller worker that was down](catalog-outgrew-a-worker-that-was-down.md)
+- [The check at an upgrade missed flattened events that only a header marks](upgrade-check-ignored-headers.md)
 - [The check that a key is free depended on the path](delete-dropped-a-key-check.md)
 - [The closing recipe left rows out](closing-recipe.md)
 - [The columns that a view reads through `TUMBLE` or `HOP` could be dropped under it](time-column-dropped.md)

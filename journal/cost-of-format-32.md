@@ -1,0 +1,28 @@
+# What the changes of format 32 gain and cost together
+
+`7216076e` and `c5be1467`, as release builds, three times in turn on a 32-core EPYC. Four benchmarks ran side by side, each on its own cores. The stores were in memory, but for the rolling restart's. Every run that ended was exact.
+`c5be1467` has the redesign, but neither the testers' corrections nor [the cheaper kernels](backfill-costs.md).
+
+The steady runs are `--scenario steady --standing 900 --views speeding --workers 2 --threads 2 --memory 8GiB --rows 5000000 --rate 25000`, for 60 s, or 30 s with `--variant diverse`. The disturbed ones have [the usual size](../BENCHMARKS.md#machines-that-fail-slow-down-come-and-go).
+
+| | `7216076e` | `c5be1467` | goal |
+| --- | --- | --- | --- |
+| µs for a change | 39.1, 39.7, 36.7 | 39.1, 37.1, 35.1 | 15 |
+| bytes written for it | 644, 658, 657 | 642, 638, 653 | 400 |
+| a worker's peak MiB | 1,516, 1,575, 1,640 | 1,080, 1,065, 1,077 | |
+| a small view is ready beside them, s | 0.21, 0.24, 0.13 | 0.08, 0.08, 0.10 | |
+| `diverse`: µs for a change | 62.4, 62.3, 53.0 | 65.4, 55.9, 54.3 | 35 |
+| its peak MiB | 2,545, 2,513, 2,556 | 1,766, 1,819, 1,795 | |
+| its small view, s | 0.39, 0.41, 0.40 | 0.09, 0.07, 0.06 | |
+| `rolling-restart`: most staleness, s | 8.7, 4.4, 10.4 | **12.3,** 5.6, 4.8 | 5 |
+| settled after, s | 28, 0, 19 | 50, 35, 0 | 60 |
+| its capacity, thousands of changes a second | 662, 723, 746 | 885, 818, 844 | |
+| `half-speed`: most staleness, s | 2.8, 3.0, 3.0 | 4.3, **5.5,** 4.9 | 5 |
+| settled after, s | 0, 5, 5 | 29, 23, 12 | 60 |
+| its capacity | 473, 787, 923 | 815, 918, 1,226 | |
+
+- **The cost of a change has not fallen** beyond the noise. Memory has, by 30%, and a small view takes a half to a sixth of the time.
+- **A worker at half speed costs more than it did,** as it now goes only once a commit waits for it. That is the price of leaving out no sound worker.
+- **A rolling restart still misses the 5 s** in two runs of three. The run of 12.3 s was stopped at 165 s, before its check.
+- The load is half of the measured capacity, so the newer commit carried about a fifth more in the disturbed runs.
+- The standard run and `slow-store` were given too little time in this comparison, and mostly didn't end.
