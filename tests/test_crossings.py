@@ -244,7 +244,9 @@ def check(cluster, sources, subscribers):
         with unless("does not exist"):
             cluster.sql(f"ALTER MATERIALIZED VIEW {name} SET backfill_rate_limit = DEFAULT")
     until(lambda: not cluster.sql(unfinished), "all views are built")
-    assert not cluster.sql("SELECT * FROM seamline.views WHERE state = 'failed' AND error NOT LIKE '%has failed'")
+    # A CREATE that times out leaves its view failed, if another session has built on it meanwhile.
+    is_explained = "error LIKE '%has failed' OR error = 'its creation was cancelled'"
+    assert not cluster.sql(f"SELECT * FROM seamline.views WHERE state = 'failed' AND NOT ({is_explained})")
 
     for name, kind in cluster.sql(RELATIONS):
         cluster.sql(f"SHOW CREATE {NOUNS[kind].replace('INDEX', 'TABLE')} {name}")
