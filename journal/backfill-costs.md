@@ -14,10 +14,11 @@ A single view's time then varies by a quarter from run to run, so only totals ar
 | TPC-H, each view twice | 27.1 | 24.5 | -10% |
 | payments, each view twice, two pairs | 17.0, 14.6 | 15.7, 13.8 | -8%, -6% |
 
-The new build still had the running totals that are withdrawn below.
+Those builds still had the running totals that are withdrawn below. **The final build gained less,** in one pair each at a load average of about 70: 35.8 to 33.4 for the 21 views (-7%),
+18.2 to 17.5 for TPC-H (-4%), and 11.0 to 10.9 for payments, which is within the noise.
 
-Upkeep gained nothing. Two pairs of `seamline bench --scenario steady` with 2M rows and 1 GiB took 11.5 and 11.3 µs for a change before, and 12.4 and 11.5 after. Their peak memory was 462 and 287 MiB before, and 541 and 286 after.
-In the first pair both builds were late, the new one by more (9.0 s against 5.7), and in the second neither was. Four views that store much peaked at 769 MiB before and 754 after, of 1 GiB.
+Upkeep gained nothing. Three pairs of `seamline bench --scenario steady` with 2M rows and 1 GiB took 11.5, 11.3 and 11.8 µs for a change before, and 12.4, 11.5 and 11.4 after. Their peak memory was 462, 287 and 313 MiB before, and 541, 286 and 305 after.
+In the first pair both builds were late, the new one by more (9.0 s against 5.7), and in the others neither was. Four views that store much peaked at 769 MiB before and 754 after, of 1 GiB.
 
 ## What changed
 
