@@ -115,9 +115,7 @@ fn a_seed_repeats_exactly() {
     assert!(first[0] != first[1], "two seeds told the same story");
 }
 
-/// A known issue. Each step of a catch-up waits for a dozen reads of the bucket, so the view takes minutes.
 #[test]
-#[should_panic(expected = "it isn't so that all backfills finish")]
 fn a_view_is_built_although_the_cache_is_cramped() {
     simulate(&["5640141", "--quiet"]);
 }
