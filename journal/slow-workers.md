@@ -87,6 +87,12 @@ Six workers at half of capacity on the virtual clock, of which one is slow for 1
 
 In the second table above, the first attempt had 52 and 181 s for processors that are 3 and 5 times slower. That gain is from holding back writers in place of shedding, and from budgets that allow for a slow machine.
 
+## Uploads of under two seconds were never counted
+
+In seed 6500000 one worker's uploads took 1.8 s, and epochs that spilled made several in turn. It stayed in for over 30 s, until three late commits had been timed.
+The comparison with witnesses had never counted one of its uploads. A suspect reports every 500 ms, and its upload had to outlast the witnesses' by 500 ms, so each next report came 10 to 20 ms too early.
+The margin is now 400 ms. That still depends on when reports fall; a worker that reported each slow upload as it ends would not.
+
 ## What is still wrong
 
 - **A worker with a slow processor returns to a whole share,** as nothing shows that while it is idle. Each return costs another ten seconds of lateness, until its probation has doubled a few times.

@@ -14,8 +14,9 @@ const MARGIN: f64 = 3.0;
 /// The time that a worker's slow uploads must add up to within [`UPLOADS_COUNT_FOR`]. A single one has been hedged twice by then.
 const SLOW_UPLOADS: Duration = Duration::from_millis(3250);
 const UPLOADS_COUNT_FOR: Duration = Duration::from_secs(10);
-/// When an outage for all ends, a real upload may end this much later than a witness's.
-const UPLOAD_SKEW: Duration = Duration::from_millis(500);
+/// When an outage for all ends, a real upload may end this much later than a witness's. It must be less than the half second
+/// between a suspect's reports: otherwise the next never counts, and an upload of under two seconds has ended before the one after.
+const UPLOAD_SKEW: Duration = Duration::from_millis(400);
 const WITNESSES: usize = 2;
 
 #[derive(Default)]
