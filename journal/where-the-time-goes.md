@@ -71,3 +71,7 @@ Building the 900 standing views took 108 s, and there the bucket is the bound: i
 We gave it back after 16 minutes and 329 core-hours, with no result, to keep enough for the whole day. Two of those minutes were our own mistake: we waited for the benchmark without first reading whether every machine had started.
 
 Next time: send each machine only its own program, compressed. Borrow a few more machines than are needed, time a trivial command on all, and write the lists of hosts from those that answered quickly.
+
+## After the redesign
+
+**The question,** written before the run: on the same 24 workers, how much of the waiting has gone, where is the rest, and where does each second of staleness go?
