@@ -1,10 +1,12 @@
-"""The documents keep up with the code: their links and paths lead somewhere, and the README's example runs."""
+"""The documents keep up with the code: their links and paths lead somewhere, and their examples run."""
 
 import ast
 import re
 from pathlib import Path
 
 import pytest
+
+from harness import outcome
 
 ROOT = Path(__file__).parent.parent
 DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")])
@@ -63,7 +65,7 @@ def test_the_known_issues_name_just_the_tests_that_are_expected_to_fail():
 
 
 def test_the_broken_promises_name_just_the_known_issues():
-    """A verdict quotes some words of an issue's row, or links its whole section."""
+    """A verdict quotes an issue's title, or links its whole section."""
     verdicts = " ".join(re.findall(r"\| \*\*broken:\*\* (.*) \|", (ROOT / "docs/promises.md").read_text()))
     quotes, linked = re.findall(r'"(.*?)"', verdicts), re.findall(r"#([\w-]+)\)", verdicts)
     text = (ROOT / "docs/known-issues.md").read_text()
@@ -78,9 +80,20 @@ def test_no_test_has_a_wider_excuse_than_the_mark_of_a_known_issue():
     assert [file.name for file in ROOT.glob("tests/**/*.py") if re.search(r"\.xfai[l]\b", file.read_text())] == ["marks.py"]
 
 
-def test_the_readme_ends_with_the_known_issues():
+def test_each_known_issue_has_a_title_and_says_what_to_do():
+    rows = re.findall(r"^\| (?!when it happens|---)(.*) \|$", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    assert rows and not [row for row in rows if not re.fullmatch(r"\*\*[^|]+\.\*\* [^|]+ \| [^|]+ \| [^|]+", row)]
+
+
+def test_the_readme_ends_with_at_most_five_issues_the_wrong_answers_first():
     last_section = (ROOT / "README.md").read_text().rpartition("\n## ")[2]
-    assert last_section.startswith("Known issues") and "(docs/known-issues.md)" in last_section
+    assert last_section.startswith("Known issues")
+    assert "(docs/known-issues.md)" in last_section and "(docs/limits.md)" in last_section
+    titles = re.findall(r"^ *- (?:\*\*(.*?)\*\*)?", last_section, re.MULTILINE)
+    assert 1 <= len(titles) <= 5 and all(titles)
+    is_wrong_answer = ["wrong" in title.lower() for title in titles]
+    assert is_wrong_answer == sorted(is_wrong_answer, reverse=True)
+    assert any(is_wrong_answer) == ("wrong-answers" in anchors(ROOT / "docs/known-issues.md"))
 
 
 def test_the_architecture_names_code_that_exists():
@@ -94,3 +107,28 @@ def test_the_readme_shows_what_happens(cluster):
     for statement, shown in re.findall(r"([^;]+);(?: +-- (.*))?", example):
         rows = cluster.sql(statement)
         assert not shown or [" | ".join(map(str, row)) for row in rows] == [shown]
+
+
+def test_troubleshooting_quotes_errors_as_they_are_given(cluster):
+    """Those that one session can provoke at once. The page's queries of the system views run too."""
+    page = (ROOT / "docs/troubleshooting.md").read_text()
+    cluster.sql(
+        "CREATE TABLE trips (id int PRIMARY KEY, price int, miles int)",
+        "CREATE MATERIALIZED VIEW rates AS SELECT id, price / miles AS rate FROM trips",
+        "INSERT INTO trips VALUES (2, 100, 0)",
+        "SET background_ddl = on",
+        "SET backfill_rate_limit = 0",
+        "CREATE MATERIALIZED VIEW totals AS SELECT sum(price) FROM trips",
+    )
+    cluster.sql(*next(code for language, code in FENCED.findall(page) if language == "sql").splitlines())
+    for statement in [
+        "SELECT * FROM totals",
+        "SELECT * FROM rates",
+        "SUBSCRIBE rates SINCE 1",
+        "ALTER TABLE trips DROP COLUMN miles",
+        "CREATE MATERIALIZED VIEW r AS WITH RECURSIVE x (n) AS (SELECT id FROM trips UNION SELECT n + 1 FROM x) SELECT * FROM x",
+        "BEGIN; INSERT INTO trips VALUES (3, 1, 1); SELECT * FROM rates",
+    ]:
+        with cluster.connect() as connection:
+            error = outcome(connection, statement)
+        assert f"{error.sqlstate}  {error.message}" in page.splitlines()

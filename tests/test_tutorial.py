@@ -21,7 +21,5 @@ def test_the_tutorial_shows_what_happens(cluster):
 
 
 def test_the_readme_is_short():
-    """It ends with one short line for each open bug, however many there are."""
-    manual, _, known_issues = (ROOT / "README.md").read_text().partition("## Known issues")
-    assert len(manual.split()) <= 700
-    assert all(len(line.split()) <= 20 for line in known_issues.splitlines())
+    """The limit covers its known issues too, of which docs/known-issues.md has the full list."""
+    assert len((ROOT / "README.md").read_text().split()) <= 1200
