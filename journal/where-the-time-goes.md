@@ -75,3 +75,56 @@ Next time: send each machine only its own program, compressed. Borrow a few more
 ## After the redesign
 
 **The question,** written before the run: on the same 24 workers, how much of the waiting has gone, where is the rest, and where does each second of staleness go?
+
+One run of `66cd7d5c`, as above, on other machines. All views were exact. **The eight took 75 s, and views were up to 35 s stale,** because one machine's disk stalled again and again. **The three views that met no fault took 9.7 s, against 9.6 before,** and a limit of 0.7.
+
+| view | ready, s | before | |
+| --- | --: | --: | --- |
+| speeding | 17.28 | 1.76 | worker 18's disk stalls |
+| carrier_bids | 3.32 | 3.67 | |
+| best_bid | 3.08 | 2.63 | |
+| lane_market | 3.31 | 3.25 | |
+| region_daily | 37.72 | 3.08 | it stalls again, and is left out |
+| lane_shippers | 3.82 | 4.74 | on 23 workers, as the rest |
+| lane_top_loads | 2.14 | 2.76 | |
+| bid_depth | 4.61 | 2.60 | |
+
+The phases of those three:
+
+|  | half, s | 90% | last | computing | sending | on disk | stolen | for an epoch | for an upload | for other workers | for the rest | most often last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| defined | 0.69 | 0.73 | 0.78 | 30 | 10 | 0 | 5 | 47 | 2 | 2 | 4 | worker 9 (1), worker 15 (1) |
+| stage 1: scanned | 1.83 | 1.94 | 2.39 | 49 | 8 | 0 | 4 | 32 | 1 | 4 | 1 | worker 9 (3) |
+| stage 1: delivered | 0.67 | 1.58 | 1.83 | 15 | 8 | 1 | 4 | 10 | 24 | 30 | 7 | worker 9 (2), worker 17 (1) |
+| later stages: scanned | 1.20 | 1.23 | 1.24 | 17 | 8 | 0 | 4 | 25 | 2 | 9 | 34 | worker 15 (1), worker 9 (1) |
+| later stages: delivered | 0.77 | 0.81 | 0.84 | 22 | 9 | 1 | 7 | 40 | 3 | 4 | 15 | worker 15 (1), worker 23 (1) |
+| admitted | 0.44 | 0.48 | 0.50 | 14 | 8 | 0 | 6 | 57 | 6 | 8 | 0 | worker 15 (3) |
+| committed and read | 2.13 | 2.13 | 2.13 | 8 | 7 | 0 | 5 | 10 | 14 | 0 | 56 |  |
+| in all | 7.72 | 8.89 | 9.71 | 23 | 8 | 0 | 5 | 25 | 9 | 9 | 21 | worker 9 (7), worker 15 (6) |
+
+In the first run their admission took 1.85 s, and the commit with the first read 2.62. So those two gained 1.8 s, and the stages lost as much. The last were again slow machines: worker 9's host took 1.1 of its cores.
+
+**Staleness,** over 35 commits without a fault, by the leader's [phases](../docs/watching.md#where-staleness-comes-from). Each figure is the median over those commits, in ms.
+
+| phase | the median worker | 90% | the last |
+| --- | --: | --: | --: |
+| the period between data epochs | | | 1,573 |
+| the epoch | 711 | 725 | 737 |
+| of that, a worker's own work | 218 | 356 | 539 |
+| sorting and packing | 22 | 38 | 63 |
+| the upload | 181 | 333 | 503 |
+| the leader's lookups, mirror and log | | | 83 |
+| **in all** | | | **3,033,** and 4,113 at most |
+
+A read adds 3 ms for the log, and 62 if it needs another worker's manifest (282 at most). TCP's timeouts were rare, so lost packets don't explain the exchanges: workers wait there for the slowest.
+
+## What stands in the way
+
+1. **A commit waits for a worker's cache.** Worker 18's disk was busy all the time, and single requests took over 15 s. Commits waited for them, although the bucket has all that a commit needs.
+2. **The slow worker stayed for 52 s** after the first stall began. The leader had found it after 12 s, but its second homes were cold, as the 900 views had just been built. When it went, no commit came for over 10 s, and dozens of top Ns trailed.
+3. **A worker was left out during the bulk load,** whose commits are late by nature. That load took 96 s, against 48 before, and the standing views 155 against 108. The machines differed too, so not all of that is the eviction's.
+4. **A stage still ends on the timer.** After the first stage of `carrier_bids`, barriers came 213 to 265 ms apart, and the next stage began 470 ms after a typical worker had finished. A stage over 20,000 groups then waits out a data epoch, as no step starts during one.
+5. **The slowest worker sets each epoch.** The median one works for 218 of 711 ms. A period is about twice an epoch, so that is most of the staleness too.
+6. **Processor time,** once the waiting is gone: [costly views](backfill-costs.md) take twice DuckDB's, with a flat profile.
+
+In both runs the leader logged that a few objects had been "repaired from their other copy". We have not traced why.
