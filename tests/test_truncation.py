@@ -129,10 +129,11 @@ def bytes_of_a_small_commit(cluster):
 
 
 def check_maximum_after_losing_winners(cluster):
-    """The deletion meets the truncated state. It takes so many winners that the view is soon built again without."""
-    assert is_truncated(cluster, "v")
-    patiently(cluster.sql, "DELETE FROM t WHERE n > 999000 OR key = 3 AND n > 500000")
-    assert sorted(cluster.sql("SELECT * FROM v")) == sorted(cluster.sql("SELECT key, max(n) FROM t GROUP BY key"))
+    """The second deletion takes so many of one group's winners that the view is soon built again with all its rows."""
+    for condition in "n > 999000", "key = 3 AND n > 500000":
+        assert is_truncated(cluster, "v")
+        patiently(cluster.sql, f"DELETE FROM t WHERE {condition}")
+        assert sorted(cluster.sql("SELECT * FROM v")) == sorted(cluster.sql("SELECT key, max(n) FROM t GROUP BY key"))
 
 
 def test_updates_of_the_rows_that_were_dropped_leave_no_state_and_no_cost_behind(launch):
