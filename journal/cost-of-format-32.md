@@ -26,3 +26,30 @@ The steady runs are `--scenario steady --standing 900 --views speeding --workers
 - **A rolling restart still misses the 5 s** in two runs of three. The run of 12.3 s was stopped at 165 s, before its check.
 - The load is half of the measured capacity, so the newer commit carried about a fifth more in the disturbed runs.
 - The standard run and `slow-store` were given too little time in this comparison, and mostly didn't end.
+
+## A second comparison, whose figures were lost
+
+**The standard run, TPC-H and the rest below have not been compared with `7216076e` since the testers' corrections and the cheaper kernels.**
+`7216076e` and `8b17ad1b` ran them as release builds, three times in turn on a 32-core EPYC, in four lanes with the stores in memory.
+The script kept its logs under the temporary folder, and deleted that before it printed them. So no figure, exit code or check of exactness is known.
+
+| cores | commands, in turn | goal |
+| --- | --- | --- |
+| 12 | `seamline bench`; `peers/duck.py` on 8 of the cores | no slower than DuckDB |
+| | then 32 workers under 100 views, paused for 0% and 2% of their time | a small view in 0.6 s |
+| 6 | `peers/run payments` | twice DuckDB's time plus 0.5 s, for each view |
+| 8 | `peers/run tpc tpch --cores 4 --scale 3` | twice DuckDB's time |
+| | then the cost of an epoch on 6 workers under 900 views | 60 ms |
+| 6 | `seamline bench --scenario steady --standing 900 --views speeding --check-one-copy --workers 1 --threads 4 --memory 4GiB --rows 80000000 --rate 25000` | 25 µs for a change |
+
+Only the totals of each round remain:
+
+| | `7216076e` | `8b17ad1b` |
+| --- | --- | --- |
+| until the last lane ended, s | 227, 222, 227 | 227, 229, 219 |
+| the machine's processor time, s | 2,638, 2,715, 2,692 | 2,549, 2,577, 2,335 |
+
+- **These show no gain.** They include loading, checks and DuckDB, and a command that failed early would lower them.
+- No lane reached its limit of 295 s, so that is time enough for a repeat.
+- A repeat with `f1e87f47` never began to measure. It built both commits at once to save time, and passed its limit of 450 s. In turn, the builds had taken 293 and 223 s.
+- Each command had been tried at a small size, but the script around them had not. Try the whole script first.
