@@ -27,9 +27,20 @@ The steady runs are `--scenario steady --standing 900 --views speeding --workers
 - The load is half of the measured capacity, so the newer commit carried about a fifth more in the disturbed runs.
 - The standard run and `slow-store` were given too little time in this comparison, and mostly didn't end.
 
-## A second comparison, whose figures were lost
+## Time to ready
 
-**The standard run, TPC-H and the rest below have not been compared with `7216076e` since the testers' corrections and the cheaper kernels.**
+`f1e87f47` has the corrections and the kernels too. Three runs of each in turn, with `--check-one-copy`, the stores in memory, and the two commands side by side on cores of their own. All were exact, and within 2.6 s. DuckDB was not timed.
+
+| the eight views, s in all | `7216076e` | `f1e87f47` |
+| --- | --- | --- |
+| `seamline bench --rows 100000000` | 3.49, 3.17, 2.86 | 2.70, 2.37, 2.74 |
+| `--rows 30000000 --variant text-keys --workers 2 --threads 2 --memory 2GiB` | 6.42, 5.11, 5.87 | 4.88, 4.72, 4.93 |
+
+The medians are 15% and 17% lower, and the ranges don't overlap. With text keys the indexes take 245 MiB in place of 152 to 177, which is not traced.
+
+## A comparison whose figures were lost
+
+**The commands below have not been compared with `7216076e` since the testers' corrections and the cheaper kernels.**
 `7216076e` and `8b17ad1b` ran them as release builds, three times in turn on a 32-core EPYC, in four lanes with the stores in memory.
 The script kept its logs under the temporary folder, and deleted that before it printed them. So no figure, exit code or check of exactness is known.
 
