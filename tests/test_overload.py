@@ -93,19 +93,23 @@ def test_a_slow_worker_holds_back_its_writers_and_its_views_stay_readable_and_ca
     assert_exact(cluster)
 
 
+@known_issue("beside a load that never fitted, a new view waits 50 s for its refusal", strict=False)
 def test_a_load_that_never_fitted_is_held_back_and_has_a_new_view_refused(launch):
     cluster = loaded(launch, 1.5, stopped := threading.Event())
     watch(cluster, 20)
     assert throttled(cluster) == dict.fromkeys(VIEWS, "overload")
     with cluster.connect() as connection:
-        # It may be a bulk load, so the view first has its 50 s.
         connection.execute("SET statement_timeout = '80s'")
+        began = time.monotonic()
         assert outcome(connection, f"CREATE MATERIALIZED VIEW v10 AS {query('v10')}").sqlstate == "53000"
+        refused_after_s = time.monotonic() - began
         connection.execute("CREATE TABLE tiny (n int); INSERT INTO tiny SELECT generate_series(1, 1000)")
         connection.execute("CREATE MATERIALIZED VIEW small AS SELECT n % 10, count(*) FROM tiny GROUP BY 1")
     stopped.set()
     until(lambda: not throttled(cluster), "the overload is over")
     assert_exact(cluster)
+    with shows_bug():
+        assert refused_after_s < 30
 
 
 @pytest.mark.parametrize("is_sole_producer", [True, False])
