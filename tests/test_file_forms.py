@@ -288,20 +288,34 @@ def test_a_form_that_is_not_read_is_named(loads):
 
 @pytest.mark.parametrize("header", ["", ", HEADER MATCH"])
 def test_folders_give_csv_the_columns_that_it_lacks(loads, header):
-    """One file is large enough to be cut, one is compressed, and one has all columns."""
-    short, whole = ("id,note\n", "id,day,note,region\n") if header else ("", "")
+    """One file is large enough to be cut, one is compressed, and with headers one has all columns."""
+    short, whole = ("id,note\n", "id,day,note,region\n2,2026-05-03,,own\n") if header else ("", "")
     loads.write("day=2026-05-01/region=a%2Fb/a.csv", short + "".join(f'{n},"x\n{n:050}"\n' for n in range(3, 60_000)))
     loads.write("DAY=2026-05-02/region=__HIVE_DEFAULT_PARTITION__/b.csv.gz", gzip.compress(f'{short}1,""'.encode()))
-    loads.write("day=none/region=c/c.csv", f"{whole}2,2026-05-03,,own\n")
+    loads.write(last := "day=none/region=c/c.csv" if header else "day=2026-05-03/region=own/c.csv", whole or "2,\n")
     loads.write("day=none/region=c/empty.csv", "")
     loads.sql("CREATE TABLE t (id int, day date, note text, region text)")
     assert loads.copy("", f"FORMAT csv, FORCE_NULL (note) {header}") == 59_999
     first, second, *rest = loads.rows()
     assert (first, second) == ((1, date(2026, 5, 2), None, None), (2, date(2026, 5, 3), None, "own"))
     assert rest == [(n, date(2026, 5, 1), f"x\n{n:050}", "a/b") for n in range(3, 60_000)]
-    loads.write("day=none/region=c/c.csv", f"{whole}2,2026-05-03,,own\n3,short\n")
+    loads.write(last, f"{whole}3,short\n" if header else "2,\n3\n")
     with refused("22P04", "missing data"):
-        loads.copy("day=none", f"FORMAT csv {header}")
+        loads.copy(last, f"FORMAT csv {header}")
+
+
+@pytest.mark.parametrize("header", ["", "id,price,\n", "a,b,c\n"])
+def test_the_number_of_fields_never_decides_whether_a_file_has_its_folders_column(loads, header):
+    options = f"FORMAT csv, HEADER {bool(header)}"
+    loads.write("day=1/a.csv", f"{header}7,100,\n")
+    loads.sql("CREATE TABLE t (id int, price int, day int)")
+    with refused("22P04", "add the option HIVE_PARTITIONING false"):
+        loads.copy("", options)
+    loads.copy("", f"{options}, HIVE_PARTITIONING false")
+    assert loads.rows() == [(7, 100, None)]
+    loads.write("day=1/a.csv", f"{header}7,1\n")
+    with refused("22P04", "missing data"):
+        loads.copy("", f"{options}, HIVE_PARTITIONING false")
 
 
 @pytest.mark.parametrize("header", ["id,day", '\ufeff"Day",id'])

@@ -91,7 +91,7 @@ def test_a_delta_tables_dead_files_are_not_loaded_and_its_exported_snapshot_is(l
         DeltaTable(folder).update({"cents": "250"}, predicate="id = 2")
         DeltaTable(folder).delete("id = 3")
     lake.open()
-    with refused("0A000", "Delta Lake"):
+    with refused("0A000", f"Load its current rows with COPY ... FROM '{folder}' (FORMAT delta)"):
         lake.load("prices/")
     pq.write_table(DeltaTable(folder).to_pyarrow_table(engine="datafusion"), lake.folder / "snapshot.parquet")
     assert lake.load("snapshot.parquet") == ([(1, 100), (2, 250)] if is_changed else [(1, 100), (2, 200), (3, 300)])
@@ -107,7 +107,7 @@ def test_no_path_in_or_above_a_table_is_loaded(lake):
             with refused("0A000", f"in {format_of(table)}"):
                 lake.load(f"tables/{table}{path}")
     for path in "", "tables/", "**/*.parquet":
-        with refused("0A000", "export one snapshot to plain Parquet"):
+        with refused("0A000", "which include deleted and replaced rows"):
             lake.load(path)
     with refused("0A000", "Delta Lake"):
         lake.load("tables/delta/notes/a.csv", "FORMAT csv, HEADER")

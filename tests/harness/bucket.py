@@ -58,17 +58,21 @@ def is_listening(port):
 
 
 class Bucket(Relay):
+    #: Whether SeaweedFS also serves its Iceberg catalog, at `catalog_port`.
+    has_catalog = False
+
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-bucket-"))
         names = [f"{part}.{port}" for part in ("s3", "master", "volume", "filer") for port in ("port", "port.grpc")]
         self.etcd = etcd()
         self.servers = [self.etcd.__enter__()]
         self.etcd_port = self.servers[0].port
-        ports = dict(zip(names, free_ports(len(names))))
-        self.port = ports["s3.port"]
+        names += ["s3.port.iceberg"] * self.has_catalog
+        ports = {"s3.port.iceberg": 0} | dict(zip(names, free_ports(len(names))))
+        self.port, self.catalog_port = ports["s3.port"], ports["s3.port.iceberg"]
         weed = ["weed", "server", f"-dir={self.folder}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3"]
         weed += ["-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=0"]
-        weed += ["-s3.port.iceberg=0", "-s3.port.lance=0", *(f"-{name}={port}" for name, port in ports.items())]
+        weed += ["-s3.port.lance=0", *(f"-{name}={port}" for name, port in ports.items())]
         self.weed = spawn(weed, self.folder / "log", signal.SIGKILL, cwd=self.folder)
         self.servers.append(self.weed)
         until(lambda: self._put("bucket"), "the bucket is made")

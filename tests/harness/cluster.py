@@ -43,11 +43,13 @@ def seamline(*arguments, timeout=PATIENCE_S, **options):
 
 
 def with_flags(argv, flags):
-    """A command line with some flags changed or added. One that takes no value is given as `True`."""
+    """A command line with some flags changed or added. One that takes no value is given as `True`, and a repeated one as a list."""
     argv = list(argv)
     for name, value in flags.items():
         flag = f"--{name.replace('_', '-')}"
-        if flag in argv:
+        if isinstance(value, list):
+            argv += [word for item in value for word in (flag, str(item))]
+        elif flag in argv:
             argv[argv.index(flag) + 1] = str(value)
         else:
             argv += [flag] if value is True else [flag, str(value)]

@@ -34,6 +34,7 @@ pub use scalar::SqlCompiler;
 pub use statement::batch::RowWrites;
 pub use statement::claim::Claim;
 pub use statement::explain::Explain;
+pub use statement::lake_table::{LakeCatalog, LakeTable};
 pub use statement::returning::Returning;
 pub use statement::serial::Serials;
 pub use statement::verify::Verification;

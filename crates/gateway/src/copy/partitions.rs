@@ -15,6 +15,12 @@ const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 #[derive(Default)]
 pub struct Partitions(Vec<Option<Result<ArrayRef>>>);
 
+impl From<Vec<Option<Result<ArrayRef>>>> for Partitions {
+    fn from(values: Vec<Option<Result<ArrayRef>>>) -> Self {
+        Self(values)
+    }
+}
+
 impl Partitions {
     /// Those of the file at `url`. The innermost folder counts, with the column's name in any case.
     pub fn of(url: &str, target: &Target, zone: Zone) -> Self {

@@ -1,4 +1,4 @@
-//! The buckets and folders that `--external` opens to SQL.
+//! The buckets, folders and catalogs that `--external` opens to SQL.
 //!
 //! > No file is listed, read or written unless it lies in one of them, on the worker that does so, once all links are followed.
 
@@ -16,6 +16,8 @@ use object_store::aws::AmazonS3Builder;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result, SqlState};
+use seamline_lakehouse::DataFile;
+use seamline_lakehouse::iceberg::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
@@ -33,7 +35,11 @@ const CONCURRENT_RANGES: usize = 16;
 
 /// The places in which `COPY` may read and write files. By default there are none.
 #[derive(Clone, Default)]
-pub struct External(Vec<Root>);
+pub struct External {
+    roots: Vec<Root>,
+    /// The [normalized](Catalog::normalized) addresses at or beneath which a REST catalog may be asked.
+    catalogs: Vec<String>,
+}
 
 #[derive(Clone)]
 struct Root {
@@ -50,12 +56,21 @@ pub(super) enum Place {
 }
 
 /// A file, as it was when it was listed.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct File {
     pub url: String,
     pub bytes: u64,
     /// Its ETag, or the time at which it was modified.
     version: Option<String>,
+    /// What its table's metadata says of it, if it is of a Delta Lake or Iceberg table.
+    pub in_table: Option<Arc<DataFile>>,
+}
+
+impl File {
+    /// Such a file is not listed, as it never changes.
+    pub(super) fn of_table(file: DataFile) -> Self {
+        Self { url: file.url.clone(), bytes: file.bytes, version: None, in_table: Some(file.into()) }
+    }
 }
 
 /// What a path stands for.
@@ -69,12 +84,16 @@ pub(super) struct Listing {
 }
 
 impl External {
-    /// Each of `urls` is `s3://bucket/prefix` or a folder. None may overlap one of the cluster's `own` places.
+    /// Each of `urls` is `s3://bucket/prefix`, a folder or a catalog's address. None may overlap one of the cluster's `own` places.
     pub fn new(urls: &[String], own: &[&str]) -> Result<Self> {
         let invalid = |reason: String| SqlState::INVALID_ARGUMENT.error(format!("--external {reason}"));
         let root = |given: &String| {
             let url = normalized(given).filter(|url| url != "s3:");
-            let url = url.ok_or_else(|| invalid(format!("{given} is neither a folder nor s3://bucket/prefix")))?;
+            let url = url.ok_or_else(|| {
+                invalid(format!(
+                    "{given} is neither a folder nor s3://bucket/prefix, nor a catalog's http or https URL"
+                ))
+            })?;
             let resolved_url = resolved(&url);
             for other in own.iter().filter_map(|other| normalized(other)).map(|other| resolved(&other)) {
                 if is_within(&other, &resolved_url) || is_within(&resolved_url, &other) {
@@ -90,12 +109,25 @@ impl External {
             let s3 = s3.and_then(AmazonS3Builder::build);
             Ok(Root { url, place: Place::Bucket(Arc::new(s3.map_err(|error| invalid(format!("{given}: {error}")))?)) })
         };
-        urls.iter().map(root).collect::<Result<_>>().map(Self)
+        let roots = urls.iter().filter(|url| Catalog::normalized(url).is_none()).map(root).collect::<Result<_>>()?;
+        Ok(Self { roots, catalogs: urls.iter().filter_map(|url| Catalog::normalized(url)).collect() })
+    }
+
+    /// The address in its normal form, if it may be asked.
+    pub(super) fn catalog(&self, address: &str) -> Result<String> {
+        let advice =
+            "CATALOG is an http or https URL without a login or a query; credentials go in TOKEN or CREDENTIAL";
+        let address = Catalog::normalized(address).ok_or_else(|| SqlState::INVALID_ARGUMENT.error(advice))?;
+        match self.catalogs.iter().any(|allowed| is_within(&address, allowed)) {
+            true => Ok(address),
+            false => Err(SqlState::FORBIDDEN
+                .error(format!("the catalog {address} was not given to this worker with --external"))),
+        }
     }
 
     pub(super) fn place_of(&self, url: &str) -> Result<&Place> {
         let root = self
-            .0
+            .roots
             .iter()
             .find(|root| is_within(url, &root.url) && !url[root.url.len()..].split('/').any(|it| it == ".."));
         root.map(|root| &root.place).ok_or_else(|| forbidden(url))
@@ -104,7 +136,7 @@ impl External {
     /// The paths of the places that are folders, free of links.
     pub(super) fn folders(&self) -> Vec<PathBuf> {
         let folder = |root: &Root| if let Place::Folder(path) = &root.place { Some(path.clone()) } else { None };
-        self.0.iter().filter_map(folder).collect()
+        self.roots.iter().filter_map(folder).collect()
     }
 
     pub(super) async fn list(&self, path: &str) -> Result<Listing> {
@@ -166,7 +198,8 @@ impl OpenFile {
                 };
                 let parts: io::Result<_> = ranges.into_iter().map(read).collect();
                 let now = local.metadata().map_err(|error| of_disk(url, error))?;
-                if local_file(url.clone(), &now) == self.file {
+                let now = local_file(url.clone(), &now);
+                if now.bytes == self.file.bytes && (self.file.in_table.is_some() || now.version == self.file.version) {
                     parts.map_err(|it| of_disk(url, it))
                 } else {
                     Err(changed(url))
@@ -197,7 +230,7 @@ async fn list_objects(
     pattern: Option<Pattern>,
     markers: &mut Markers,
 ) -> object_store::Result<Vec<File>> {
-    let file = |url, object: ObjectMeta| File { url, bytes: object.size, version: object.e_tag };
+    let file = |url, object: ObjectMeta| File { url, bytes: object.size, version: object.e_tag, in_table: None };
     let prefix = key(start)?;
     // Some tools mark a folder with an empty object. One whose name is like a file's is told by the objects beneath it.
     let may_be_file = |object: &ObjectMeta| {
@@ -255,7 +288,8 @@ fn list_folder(root: &Path, start: &str, pattern: Option<Pattern>) -> Result<Vec
 }
 
 fn local_file(url: String, metadata: &fs::Metadata) -> File {
-    File { url, bytes: metadata.len(), version: Some(format!("{}.{}", metadata.mtime(), metadata.mtime_nsec())) }
+    let version = Some(format!("{}.{}", metadata.mtime(), metadata.mtime_nsec()));
+    File { url, bytes: metadata.len(), version, in_table: None }
 }
 
 /// Where a path leads, unless that is out of `root`.
@@ -306,7 +340,7 @@ fn changed(url: &str) -> Error {
     IO_ERROR.error(format!("\"{url}\" has changed during the COPY, or is not the same file on all workers"))
 }
 
-fn of_disk(url: &str, error: io::Error) -> Error {
+pub(super) fn of_disk(url: &str, error: io::Error) -> Error {
     let state = if error.kind() == io::ErrorKind::NotFound { UNDEFINED_FILE } else { IO_ERROR };
     state.error(format!("could not read \"{url}\": {error}"))
 }

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use parquet::file::metadata::FileMetaData;
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::{Result, SqlState};
 
 pub const DELTA_LOG: &str = "_delta_log";
 pub const HUDI_LOG: &str = ".hoodie";
@@ -21,11 +21,10 @@ pub const HUDI_LOG: &str = ".hoodie";
 pub const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
 pub const ICEBERG_METADATA: &str = "metadata";
 
-const ADVICE: &str = "COPY can't read such a table yet: export one snapshot to plain Parquet in another folder, with the table's \
-                      own reader, and load that";
+const ADVICE: &str = "Load the table itself, with FORMAT delta or FORMAT iceberg";
 
-/// The name of a table format.
-type Format = &'static str;
+/// The name of a table format, and its `FORMAT` in `COPY` if it has one.
+type Format = (&'static str, Option<&'static str>);
 
 /// The URLs of the folders that have a marker.
 #[derive(Default)]
@@ -36,9 +35,9 @@ impl Markers {
     pub fn note(&mut self, url: &str) {
         for (folder, rest) in url.match_indices('/').map(|(at, _)| (&url[..at], &url[at + 1..])) {
             let format = match rest.split_once('/').unwrap_or((rest, "")) {
-                (DELTA_LOG, _) => "Delta Lake",
-                (name, _) if name == HUDI_LOG || name.starts_with(HUDI_PARTITION) => "Hudi",
-                (ICEBERG_METADATA, name) if is_icebergs_metadata(name) => "Iceberg",
+                (DELTA_LOG, _) => ("Delta Lake", Some("delta")),
+                (name, _) if name == HUDI_LOG || name.starts_with(HUDI_PARTITION) => ("Hudi", None),
+                (ICEBERG_METADATA, name) if is_icebergs_metadata(name) => ("Iceberg", Some("iceberg")),
                 _ => continue,
             };
             self.0.insert(folder.into(), format);
@@ -47,16 +46,20 @@ impl Markers {
 
     /// Fails if a file is beneath a marker, or may be beneath one above the last of its folders that `is_visible`.
     pub fn check(&self, url: &str, is_visible: impl Fn(&str) -> bool) -> Result<()> {
-        if let Some((folder, format)) = folders_of(url).filter_map(|it| self.0.get_key_value(it)).last() {
-            return Err(refusal(format!(
-                "\"{folder}\" has the files of a table in {format} format, which include deleted and replaced rows"
+        if let Some((folder, (format, option))) = folders_of(url).filter_map(|it| self.0.get_key_value(it)).last() {
+            let advice = match option {
+                Some(option) => format!("Load its current rows with COPY ... FROM '{folder}' (FORMAT {option})"),
+                None => "Export one snapshot to plain Parquet in another folder, with the table's own reader".into(),
+            };
+            return Err(SqlState::NOT_SUPPORTED.error(format!(
+                "\"{folder}\" has the files of a table in {format} format, which include deleted and replaced rows. {advice}"
             )));
         }
         match folders_of(url).filter(|folder| is_visible(folder)).last() {
-            Some(top) if may_be_cut_from_table(top, url) => Err(refusal(format!(
+            Some(top) if may_be_cut_from_table(top, url) => Err(SqlState::NOT_SUPPORTED.error(format!(
                 "\"{url}\" is named like a file of a Delta Lake, Iceberg or Hudi table, which may have deleted and replaced \
                  rows, and the folder above \"{top}\" would tell. If these are plain files, give --external the folder that has \
-                 all partitions, or for a folder named \"data\" the one above it"
+                 all partitions, or for a folder named \"data\" the one above it. {ADVICE}"
             ))),
             _ => Ok(()),
         }
@@ -119,8 +122,4 @@ pub fn folders_of(url: &str) -> impl Iterator<Item = &str> {
 
 fn name_of(url: &str) -> &str {
     url.rsplit_once('/').map_or(url, |(_, name)| name)
-}
-
-fn refusal(reason: String) -> Error {
-    SqlState::NOT_SUPPORTED.error(format!("{reason}. {ADVICE}"))
 }

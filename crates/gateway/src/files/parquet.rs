@@ -1,29 +1,27 @@
-//! A piece of a Parquet file. Its columns are found by name. One that it lacks has its folder's value, or else its default.
+//! Decodes a piece of a Parquet file, from its [sources](super::sources) into the target's columns.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{take, take_record_batch};
-use arrow::datatypes::Schema;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
-use seamline_core::catalog::Relation;
 use seamline_core::{Error, Result, SqlState, memory};
-use seamline_sql::{Claim, FileOptions, Target, Type, Zone};
+use seamline_lakehouse::{DataFile, Deleted, Table};
+use seamline_sql::{Claim, FileOptions, Target, Zone};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::annotated::Decoders;
-use super::convert::convert;
 use super::external::OpenFile;
 use super::markers::check_footer;
 use super::pages::Pages;
+use super::sources::{Footer, Sources};
 use super::{forms, int96};
-use crate::copy::{Findings, Partitions, is_skippable, malformed};
+use crate::copy::{Findings, is_skippable, malformed};
 use crate::value::unpacked_bytes;
 
 /// The footer's length, and the magic number.
@@ -40,25 +38,15 @@ pub struct ParquetReader {
     metadata: ArrowReaderMetadata,
     target: Target,
     zone: Zone,
-    /// For each of the target's columns.
-    sources: Vec<(Option<Source>, Type)>,
-    partitions: Partitions,
+    sources: Sources,
     skips_bad_rows: bool,
     pub findings: Findings,
-    /// The file's columns that are read, in its order.
-    projection: Vec<usize>,
     groups: Range<usize>,
     group: Option<Group>,
     /// Rows that are decoded and not yet converted, the first ones last.
     decoded: Vec<RecordBatch>,
     /// How many of the file's rows precede those.
     rows_before: u64,
-}
-
-/// A column of the file.
-struct Source {
-    index: usize,
-    decoders: Decoders,
 }
 
 /// The row group that is being decoded.
@@ -70,33 +58,24 @@ struct Group {
 }
 
 impl ParquetReader {
-    pub fn new(file: OpenFile, bytes: Range<u64>, target: Target, options: FileOptions, zone: Zone) -> Result<Self> {
-        let (metadata, original) = metadata(&file)?;
-        if !options.are_plain {
-            check_footer(&file.file.url, &original)?;
+    /// The file may be `in_table`, a Delta Lake or Iceberg one.
+    pub fn new(
+        file: OpenFile,
+        bytes: Range<u64>,
+        in_table: Option<(&Table, &DataFile, Deleted)>,
+        target: Target,
+        options: FileOptions,
+        zone: Zone,
+    ) -> Result<Self> {
+        let ((metadata, written), mut findings) = (metadata(&file)?, Findings::default());
+        let (url, footer) = (&file.file.url, Footer { schema: metadata.schema(), written: &written });
+        if in_table.is_none() && !options.are_plain {
+            check_footer(url, &written)?;
         }
-        let (partitions, mut findings) = (Partitions::of(&file.file.url, &target, zone), Findings::default());
-        let mut sources = Vec::new();
-        for (place, ty) in target.types().into_iter().enumerate() {
-            let column = &target.relation.columns[target.columns[place]];
-            let located = |error| at(format!("column {}", column.name), error);
-            let source =
-                source(metadata.schema(), &original, &target.relation, &column.name, ty, zone).map_err(located)?;
-            if source.is_none()
-                && partitions.or_default(&target, place, 1).map_err(located)?.is_none()
-                && column.not_null
-            {
-                let reason = "the file has no such column; to leave it out, list the others after the table's name";
-                return Err(located(SqlState::UNDEFINED_COLUMN.error(reason)));
-            }
-            findings.note_column(place, source.is_some() || partitions.has(place));
-            sources.push((source, ty));
-        }
-        if sources.iter().all(|it| it.0.is_none()) && !(0..sources.len()).all(|place| partitions.has(place)) {
-            return Err(SqlState::UNDEFINED_COLUMN.error("the file has none of the columns"));
-        }
-        let is_read = |&index: &usize| sources.iter().flat_map(|it| &it.0).any(|it| it.index == index);
-        let projection = (0..metadata.schema().fields().len()).filter(is_read).collect();
+        let sources = match in_table {
+            Some(in_table) => Sources::of_table_file(in_table, footer, &target, zone)?,
+            None => Sources::of_plain_file(url, footer, &target, zone, &mut findings)?,
+        };
         let all = metadata.metadata().row_groups();
         let group_at = |place| (u128::from(place) * all.len() as u128 / u128::from(file.file.bytes)) as usize;
         let groups = group_at(bytes.start)..group_at(bytes.end);
@@ -109,10 +88,8 @@ impl ParquetReader {
             target,
             zone,
             sources,
-            partitions,
             skips_bad_rows,
             findings,
-            projection,
             groups,
             group,
             decoded,
@@ -155,7 +132,7 @@ impl ParquetReader {
         if group.num_rows() == 0 {
             return Ok(None);
         }
-        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), self.projection.iter().copied());
+        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), self.sources.read.iter().copied());
         let leaves = (0..group.num_columns()).filter(|&leaf| mask.leaf_included(leaf));
         let chunks = Vec::from_iter(leaves.map(|leaf| group.column(leaf)));
         let pages = Pages::new(self.file.clone(), &chunks, (memory::limit() / 256).min(8 << 20))?;
@@ -164,9 +141,10 @@ impl ParquetReader {
         let memory = Handle::current().block_on(MEMORY.acquire_many(parts as u32)).expect("it is never closed");
 
         let row_bytes = chunks.iter().map(|it| (it.uncompressed_size() / group.num_rows()) as usize);
-        let lacking = (0..self.sources.len()).filter(|&place| self.sources[place].0.is_none());
-        let added_bytes = self.target.left_out_bytes() + self.partitions.row_bytes(&self.target, lacking);
-        let row_bytes = row_bytes.fold(added_bytes + size_of::<u64>() * self.sources.len(), usize::saturating_add);
+        let lacking = (0..self.sources.columns.len()).filter(|&place| self.sources.columns[place].0.is_none());
+        let added_bytes = self.target.left_out_bytes() + self.sources.constants.row_bytes(&self.target, lacking);
+        let row_bytes =
+            row_bytes.fold(added_bytes + size_of::<u64>() * self.sources.columns.len(), usize::saturating_add);
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), self.metadata.clone());
         let builder = builder.with_row_groups(vec![index]).with_projection(mask);
         let batches = builder
@@ -176,14 +154,16 @@ impl ParquetReader {
         Ok(Some(Group { batches, pages, rows_left: group.num_rows(), _memory: memory }))
     }
 
-    /// The next rows, as the table stores them, but for those that are skipped.
+    /// The next rows, as the table stores them, but for those that are deleted or skipped.
     fn converted(&mut self, all: &RecordBatch) -> Result<RecordBatch> {
-        let (mut batch, mut kept) = (all.clone(), Vec::from_iter(0..all.num_rows() as u32));
+        let mut kept = self.sources.live_rows(all, self.rows_before)?;
+        let mut batch = only(all, &kept)?;
         let row_at = |kept: &[u32], row: usize| {
             format!("row {}", self.rows_before + u64::from(kept.get(row).copied().unwrap_or_default()) + 1)
         };
         let columns = loop {
-            let columns = (0..self.sources.len()).map(|place| self.column(&batch, place).map_err(|it| (place, it)));
+            let columns =
+                (0..self.sources.columns.len()).map(|place| self.column(&batch, place).map_err(|it| (place, it)));
             let (place, error) = match columns.collect() {
                 Ok(columns) => break columns,
                 Err(fault) => fault,
@@ -198,7 +178,7 @@ impl ParquetReader {
             let bad = Vec::from_iter([first].into_iter().chain(faults.filter(|it| is_skippable(&it.1)).map(|it| it.0)));
             self.findings.skip(bad.len(), || error.message);
             kept = (0..kept.len()).filter(|row| bad.binary_search(row).is_err()).map(|row| kept[row]).collect();
-            batch = take_record_batch(all, &UInt32Array::from(kept.clone()))?;
+            batch = only(all, &kept)?;
         };
         let put = self.target.put(columns, Vec::new()).map_err(|(row, error)| at(row_at(&kept, row), error))?;
         self.rows_before += all.num_rows() as u64;
@@ -207,22 +187,26 @@ impl ParquetReader {
 
     /// The target's column at this `place`, for these rows.
     fn column(&self, batch: &RecordBatch, place: usize) -> Result<ArrayRef> {
-        let (source, ty) = &self.sources[place];
+        let (source, ty) = &self.sources.columns[place];
         let Some(source) = source else {
-            let values = self.partitions.or_default(&self.target, place, batch.num_rows())?;
+            let values = self.sources.constants.or_default(&self.target, place, batch.num_rows())?;
             return Ok(values.unwrap_or_else(|| new_null_array(&ty.data_type(), batch.num_rows())));
         };
-        convert(&source.decoders.apply(self.values(batch, source)), *ty, self.zone)
+        source.convert(self.sources.values(batch, source), *ty, self.zone)
     }
 
     /// What is wrong with one row's value for the column at this `place`.
     fn fault(&self, batch: &RecordBatch, place: usize, row: usize) -> Option<Error> {
-        let (Some(source), ty) = &self.sources[place] else { return None };
-        convert(&source.decoders.apply(&alone(self.values(batch, source), row).ok()?), *ty, self.zone).err()
+        let (Some(source), ty) = &self.sources.columns[place] else { return None };
+        source.convert(&alone(self.sources.values(batch, source), row).ok()?, *ty, self.zone).err()
     }
+}
 
-    fn values<'b>(&self, batch: &'b RecordBatch, source: &Source) -> &'b ArrayRef {
-        batch.column(self.projection.partition_point(|&other| other < source.index))
+/// Some `rows` of a batch, which may have no columns. They are in ascending order.
+fn only(batch: &RecordBatch, rows: &[u32]) -> Result<RecordBatch> {
+    match rows.len() == batch.num_rows() || batch.num_columns() == 0 {
+        true => Ok(batch.slice(0, rows.len())),
+        false => Ok(take_record_batch(batch, &UInt32Array::from(rows.to_vec()))?),
     }
 }
 
@@ -263,31 +247,6 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
         .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
     let original = footer.file_metadata().clone();
     Ok((ArrowReaderMetadata::try_new(int96::as_bytes(footer).into(), options).map_err(unreadable)?, original))
-}
-
-/// Where a file has a column, if it does. A name in another case counts if it is the only such, and no other column's.
-fn source(
-    schema: &Schema,
-    file: &FileMetaData,
-    table: &Relation,
-    name: &str,
-    ty: Type,
-    zone: Zone,
-) -> Result<Option<Source>> {
-    let named = |is_same: &dyn Fn(&str) -> bool| {
-        Vec::from_iter((0..schema.fields().len()).filter(|&it| is_same(schema.field(it).name())))
-    };
-    let is_alike = |other: &str| other.to_lowercase() == name.to_lowercase() && table.position(other).is_none();
-    match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
-        // A wrong type shows without any rows.
-        (&[index], _) | ([], &[index]) => {
-            let decoders = Decoders::new(file, index, ty)?;
-            convert(&decoders.apply(&new_empty_array(schema.field(index).data_type())), ty, zone)?;
-            Ok(Some(Source { index, decoders }))
-        }
-        ([], []) => Ok(None),
-        _ => Err(SqlState::DUPLICATE_COLUMN.error("the file has several such columns")),
-    }
 }
 
 fn at(place: String, error: Error) -> Error {

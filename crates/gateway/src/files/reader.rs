@@ -8,6 +8,7 @@ use arrow::compute::concat_batches;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use seamline_core::{Result, batches};
+use seamline_lakehouse::{DeleteCache, Table};
 use seamline_sql::{CopyFormat, CopyIn, CopyStyle, FileOptions, Target, Zone};
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +28,18 @@ pub struct Plan {
     pub options: FileOptions,
     /// The session's time zone.
     pub zone: String,
+    /// The Delta Lake or Iceberg table that the files are of.
+    pub table: Option<Table>,
 }
 
 impl Plan {
+    /// The same with only what these pieces need.
+    pub fn for_pieces(&self, pieces: &[Piece]) -> Self {
+        let files = pieces.iter().filter_map(|piece| piece.file.in_table.as_deref());
+        let (target, style, zone) = (self.target.clone(), self.style.clone(), self.zone.clone());
+        Self { target, style, options: self.options, zone, table: self.table.as_ref().map(|it| it.for_files(files)) }
+    }
+
     /// Whether a file can be read in pieces.
     pub fn can_cut(&self, file: &File) -> bool {
         let has_lines =
@@ -49,6 +59,7 @@ pub struct Reader {
     /// The last is being read.
     pieces: Vec<Piece>,
     decoder: Option<Decoder>,
+    deletes: DeleteCache,
     /// Those of the pieces that have been read to their ends.
     pub findings: Arc<Mutex<Findings>>,
 }
@@ -61,7 +72,8 @@ enum Decoder {
 impl Reader {
     pub fn new(external: External, plan: Plan, mut pieces: Vec<Piece>) -> Self {
         pieces.reverse();
-        Self { external, plan, pieces, decoder: None, findings: Arc::default() }
+        let deletes = DeleteCache::new(Arc::new(external.clone()));
+        Self { external, plan, pieces, decoder: None, deletes, findings: Arc::default() }
     }
 
     /// All the rows, with all of the table's columns, in batches of about so many `bytes`.
@@ -104,12 +116,22 @@ impl Reader {
     /// The next rows of the last piece.
     fn decode(&mut self) -> Result<Option<RecordBatch>> {
         if self.decoder.is_none() {
-            let (Plan { target, style, options, zone }, piece) =
-                (self.plan.clone(), &self.pieces[self.pieces.len() - 1]);
-            let (file, zone) = (self.external.open(&piece.file)?, Zone::of_session(&zone)?);
-            self.decoder = Some(match style {
-                None => Decoder::Parquet(ParquetReader::new(file, piece.bytes.clone(), target, options, zone)?.into()),
-                Some(style) => Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, zone)?.into()),
+            let (Plan { target, style, options, zone, table }, piece) =
+                (&self.plan, &self.pieces[self.pieces.len() - 1]);
+            let (file, target, zone) = (self.external.open(&piece.file)?, target.clone(), Zone::of_session(zone)?);
+            self.decoder = Some(match style.clone() {
+                None => {
+                    let in_table = match (table, piece.file.in_table.as_deref()) {
+                        (Some(table), Some(file)) => Some((table, file, self.deletes.load(table, file)?)),
+                        _ => None,
+                    };
+                    Decoder::Parquet(
+                        ParquetReader::new(file, piece.bytes.clone(), in_table, target, *options, zone)?.into(),
+                    )
+                }
+                Some(style) => {
+                    Decoder::Text(TextReader::new(file, piece, CopyIn { target, style }, *options, zone)?.into())
+                }
             });
         }
         match self.decoder.as_mut().expect("just opened") {

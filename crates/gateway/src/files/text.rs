@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use flate2::bufread::MultiGzDecoder;
 use seamline_core::{Error, Result};
-use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, Zone};
+use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle, FileOptions, Zone};
 
 use super::external::{File, OpenFile};
 use super::forms;
@@ -72,11 +72,12 @@ fn check_form(head: &[u8], style: &CopyStyle) -> Result<()> {
     }
 }
 
-/// Whether a file leaves out the columns that its `partitions` give, as its first record shows. That is added to its `head`.
+/// Whether a file leaves out the columns that its `partitions` give. It does unless its header names one. The number of its fields
+/// decides nothing, as a field too many or too few would then shift the others. Its first record is added to its `head`.
 fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, partitions: &Partitions) -> Result<bool> {
     let (all, mut has_all) = (copy.target.columns.len(), false);
     let others = (0..all).filter(|&place| !partitions.has(place)).count();
-    if others == all || matches!(copy.style.format, CopyFormat::Binary | CopyFormat::Json) {
+    if others == all || others == 0 || matches!(copy.style.format, CopyFormat::Binary | CopyFormat::Json) {
         return Ok(copy.style.format == CopyFormat::Json);
     }
     let names_partition = |field: &String| {
@@ -86,9 +87,15 @@ fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, par
     loop {
         match first_fields(&copy.style, all, head, has_all) {
             Ok(None) if !has_all && head.len() < Claim::max_bytes() => has_all = read(input, head.len().max(1), head)?,
-            Ok(Some(fields)) => return Ok(fields.len() == others && !fields.iter().any(names_partition)),
+            Ok(Some(fields)) if fields.iter().any(names_partition) => return Ok(false),
+            Ok(Some(fields)) if fields.len() == all => {
+                return Err(malformed(format!(
+                    "line 1: it has {all} fields, where {others} were expected, as the file's folders give the other columns. If \
+                     the files have all columns, add the option HIVE_PARTITIONING false"
+                )));
+            }
             // The loader reports any error, with its line.
-            _ => return Ok(false),
+            _ => return Ok(true),
         }
     }
 }
@@ -103,14 +110,18 @@ pub struct TextReader {
 }
 
 impl TextReader {
-    pub fn new(file: OpenFile, piece: &Piece, copy: CopyIn, zone: Zone) -> Result<Self> {
+    pub fn new(file: OpenFile, piece: &Piece, copy: CopyIn, options: FileOptions, zone: Zone) -> Result<Self> {
         let (file, is_first, mut head) = (Arc::new(file), piece.bytes.start == 0, Vec::new());
         let mut input = open(&file, piece.bytes.clone(), READ_BYTES)?;
         let mut beginning = (!is_first).then(|| open(&file, 0..piece.file.bytes, BATCH_BYTES)).transpose()?;
         let beginning = beginning.as_mut().unwrap_or(&mut input);
         read(beginning, forms::HEAD_BYTES as usize, &mut head)?;
         check_form(&head, &copy.style)?;
-        let partitions = Partitions::of(&piece.file.url, &copy.target, zone);
+        let partitions = if options.uses_folders {
+            Partitions::of(&piece.file.url, &copy.target, zone)
+        } else {
+            Partitions::default()
+        };
         let is_partitioned = lacks_partitions(beginning, &mut head, &copy, &partitions)?;
         let loader = Loader::new(copy, zone).for_file(piece.lines_before);
         Ok(Self {

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::load::{Load, interrupted, lost, part_bytes};
 use super::{Interrupt, Session};
 use crate::copy::Findings;
-use crate::files::{File, Piece, Plan, Reader, Split, Task, list_plain_files};
+use crate::files::{File, Piece, Plan, Reader, Split, TableFiles, Task, list_plain_files};
 
 /// How often a load starts over if it can't be resumed, as after the loss of the leader.
 const MAX_RESTARTS: usize = 4;
@@ -37,9 +37,17 @@ const READS_AT_ONCE: usize = 32;
 impl Session {
     /// Returns the number of rows in the files.
     pub(super) async fn copy_files(&mut self, copy: CopyFiles, interrupt: &Interrupt) -> Result<u64> {
-        let CopyFiles { target, path, style, options } = copy;
-        let plan = Plan { target, style, options, zone: self.settings.get("timezone")?.into() };
-        let (files, mut restarts) = (interrupt.guard(list_plain_files(&self.files.external, &path)).await?, 0);
+        let CopyFiles { target, path, style, options, lake_table } = copy;
+        let (table, files) = match lake_table {
+            None => (None, interrupt.guard(list_plain_files(&self.files.external, &path)).await?),
+            Some(table) => {
+                let listed = interrupt.guard(TableFiles::list(&self.files.external, path, *table, &target)).await?;
+                self.notice(format!("loading {}", listed.description));
+                (Some(listed.table), listed.files)
+            }
+        };
+        let (plan, mut restarts) =
+            (Plan { target, style, options, zone: self.settings.get("timezone")?.into(), table }, 0);
         loop {
             match interrupt.guard(self.stage_files(&plan, &files)).await {
                 Err(error) if error.state == SqlState::UNAVAILABLE && restarts < MAX_RESTARTS => restarts += 1,
@@ -67,6 +75,12 @@ impl Session {
                 return Err(may_not_replace());
             }
             let repeats = load.rows - keys;
+            if plan.table.is_some() {
+                return Err(SqlState::UNIQUE_VIOLATION.error(format!(
+                    "{repeats} of the rows repeat a key, and a snapshot's rows have no order that would say which stays; load \
+                     it into a table without a primary key"
+                )));
+            }
             // A random default may give the rows other keys this time.
             load = self.begin_load_by(Command::StageLoad, &plan.target).await?;
             self.notice(format!(
@@ -115,7 +129,8 @@ async fn read_side_by_side(
     let mut parts = Vec::from_iter((0..tasks.len()).map(|number| LoadPart { staging, number, generation, rows: 0 }));
     let (mut answers, mut fruitless) = (BTreeMap::<_, (u64, Findings)>::new(), 0);
     loop {
-        let load = |number: usize| Task::Load(plan.clone().into(), tasks[number].clone(), parts[number]);
+        let load =
+            |number: usize| Task::Load(plan.for_pieces(&tasks[number]).into(), tasks[number].clone(), parts[number]);
         let Err(error) = readers.share_out(cluster, tasks.len(), load, &mut answers).await else {
             let (rows, mut all) = (answers.values().map(|(rows, _)| rows).sum(), Findings::default());
             answers.into_values().for_each(|(_, findings)| all.extend(findings));

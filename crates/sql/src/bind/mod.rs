@@ -331,11 +331,11 @@ impl<'a> Binder<'a> {
             Syntax::Delete(delete) => self.delete(delete)?,
             Syntax::Copy { table, columns, path: Some(path), options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
-                let (style, options) = copy::style_of_files(path, options, &target)?;
+                let (style, options, lake_table) = copy::style_of_files(path, options, &target)?;
                 self.add_fallbacks(&mut target);
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
-                Statement::CopyFiles(CopyFiles { target, path: path.clone(), style, options })
+                Statement::CopyFiles(CopyFiles { target, path: path.clone(), style, options, lake_table })
             }
             Syntax::Copy { table, columns, path: None, options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;

@@ -4,6 +4,7 @@ pub mod batch;
 pub mod claim;
 pub mod explain;
 pub mod joined;
+pub mod lake_table;
 pub mod returning;
 mod sampling;
 pub mod serial;

@@ -16,6 +16,7 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 use serde::{Deserialize, Serialize};
 
 use super::joined::Joined;
+use super::lake_table::LakeTable;
 use super::serial::Serials;
 use crate::Claim;
 use crate::read::Query;
@@ -291,6 +292,8 @@ pub struct CopyFiles {
     pub style: Option<CopyStyle>,
     /// The options that only files have.
     pub options: FileOptions,
+    /// Set if the path is that of a Delta Lake or Iceberg table.
+    pub lake_table: Option<Box<LakeTable>>,
 }
 
 /// The options of a `COPY` from a path, whatever its format.
@@ -298,6 +301,8 @@ pub struct CopyFiles {
 pub struct FileOptions {
     /// `PLAIN_FILES`: whether all rows of a Parquet file are live, even if a table format's writer has made it.
     pub are_plain: bool,
+    /// `HIVE_PARTITIONING`: whether a folder such as `day=1` gives that column to the files of text beneath it.
+    pub uses_folders: bool,
     /// See [`CopyStyle::skips_bad_rows`].
     pub skips_bad_rows: bool,
 }

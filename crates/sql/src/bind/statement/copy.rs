@@ -1,10 +1,12 @@
 //! The options of `COPY`.
 
+use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
 
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::read::Field;
 use crate::statement::Statement;
+use crate::statement::lake_table::{LakeCatalog, LakeTable};
 use crate::statement::write::{CopyEncoding, CopyFormat, CopyStyle, FileOptions, Target};
 use crate::value::{array, parse_boolean};
 
@@ -86,17 +88,64 @@ pub fn export(rows: Statement, path: &str, options: &[(String, Option<String>)])
     }
 }
 
-/// The style is none for Parquet.
+/// The style is none for Parquet, which the files of a Delta Lake or Iceberg table are in too.
 pub fn style_of_files(
     path: &str,
     options: &[(String, Option<String>)],
     target: &Target,
-) -> Result<(Option<CopyStyle>, FileOptions)> {
+) -> Result<(Option<CopyStyle>, FileOptions, Option<Box<LakeTable>>)> {
     check_distinct(options)?;
+    let file_options = FileOptions {
+        are_plain: option(options, "plain_files").map_or(Ok(false), boolean)?,
+        uses_folders: option(options, "hive_partitioning").map_or(Ok(true), boolean)?,
+        skips_bad_rows: skips_bad_rows(options)?,
+    };
+    if let Some(table) = lake_table(options)? {
+        return Ok((None, file_options, Some(table.into())));
+    }
     let is_parquet = is_parquet(path, options, &["format", "on_error", "plain_files"])?;
-    let style = (!is_parquet).then(|| style(options, Copied::Into(target))).transpose()?;
-    let are_plain = option(options, "plain_files").map_or(Ok(false), boolean)?;
-    Ok((style, FileOptions { are_plain, skips_bad_rows: skips_bad_rows(options)? }))
+    let of_style = Vec::from_iter(options.iter().filter(|(name, _)| name != "hive_partitioning").cloned());
+    Ok(((!is_parquet).then(|| style(&of_style, Copied::Into(target))).transpose()?, file_options, None))
+}
+
+fn lake_table(options: &[(String, Option<String>)]) -> Result<Option<LakeTable>> {
+    let Some(format @ ("delta" | "iceberg")) = option(options, "format") else { return Ok(None) };
+    let text = |name| option(options, name).map(String::from);
+    for (name, value) in options {
+        let needs = match name.as_str() {
+            "format" | "on_error" | "version" => None,
+            "catalog" | "warehouse" | "token" | "credential" if format == "iceberg" => Some("catalog"),
+            "scope" if format == "iceberg" => Some("credential"),
+            _ => {
+                return Err(
+                    SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized with FORMAT {format}"))
+                );
+            }
+        };
+        if value.is_none() {
+            return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" needs a value")));
+        } else if let Some(needed) = needs.filter(|needed| option(options, needed).is_none()) {
+            return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" needs the option \"{needed}\"")));
+        }
+    }
+    if text("token").and(text("credential")).is_some() {
+        return Err(SqlState::SYNTAX_ERROR.error("give either TOKEN or CREDENTIAL"));
+    }
+    let bad_version =
+        |_| SqlState::INVALID_ARGUMENT.error("VERSION is a Delta Lake table's version, or an Iceberg snapshot's id");
+    let version = option(options, "version");
+    Ok(Some(if format == "delta" {
+        LakeTable::Delta { version: version.map(str::parse).transpose().map_err(bad_version)? }
+    } else {
+        let catalog = text("catalog").map(|address| LakeCatalog {
+            address: Secret(address),
+            warehouse: text("warehouse"),
+            token: text("token").map(Secret),
+            credential: text("credential").map(Secret),
+            scope: text("scope"),
+        });
+        LakeTable::Iceberg { snapshot: version.map(str::parse).transpose().map_err(bad_version)?, catalog }
+    }))
 }
 
 fn check_distinct(options: &[(String, Option<String>)]) -> Result<()> {
@@ -132,7 +181,11 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
         "csv" => CopyFormat::Csv,
         "binary" => CopyFormat::Binary,
         "json" => CopyFormat::Json,
-        "delta" | "iceberg" | "avro" | "orc" => {
+        "delta" | "iceberg" => {
+            let reason = "a Delta Lake or Iceberg table can only be copied from a path, with --external";
+            return Err(SqlState::NOT_SUPPORTED.error(reason));
+        }
+        "avro" | "orc" => {
             return Err(unsupported(format!("COPY in the format {}", option("format").unwrap_or_default())));
         }
         "parquet" => {

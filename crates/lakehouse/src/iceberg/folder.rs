@@ -1,0 +1,72 @@
+//! Finds a table's metadata without its catalog.
+//!
+//! Each commit writes a metadata file with the next number. Without a catalog, `v7.metadata.json` is committed once it exists. With
+//! one, `00007-<uuid>.metadata.json` is written first and may then lose to another, which only the catalog knows. So the file with
+//! the highest number is taken only if nothing in the folder contradicts it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::{Result, SqlState};
+
+use super::metadata::Metadata;
+use crate::storage::{Storage, url_of};
+
+const SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+
+impl Metadata {
+    /// That in the file at this `path`, or the latest of the table in this folder.
+    pub fn at(storage: &dyn Storage, path: &str) -> Result<Self> {
+        let path = &url_of(path.trim_end_matches('/'))?;
+        let read = |url: &str| Self::parse(url, &storage.read(url)?);
+        if stem(path).is_some() {
+            return read(path);
+        }
+        let folder = format!("{path}/metadata");
+        let mut versions = BTreeMap::<u64, BTreeSet<String>>::new();
+        for (name, _) in storage.list(&folder)? {
+            if let Some(version) = version(&name) {
+                versions.entry(version).or_default().insert(name);
+            }
+        }
+        let Some(last) = versions.values().last() else {
+            return Err(SqlState::MISSING.error(format!("\"{path}\" is not an Iceberg table: it has no metadata file")));
+        };
+        let ambiguous = |one: &str, other: &str| {
+            SqlState::INVALID_ARGUMENT.error(format!(
+                "\"{folder}\" has both {one} and {other}, and only the table's catalog knows which counts; use the option \
+                 CATALOG, or give the path of the metadata file"
+            ))
+        };
+        let latest = last.first().expect("no set is empty");
+        if let Some(rival) = last.iter().nth(1) {
+            return Err(ambiguous(latest, rival));
+        }
+        let metadata = read(&format!("{folder}/{latest}"))?;
+        // A table that was dropped and created again in its folder numbers its files anew.
+        let log = metadata.metadata_log.iter().flatten();
+        let ancestors =
+            BTreeSet::from_iter(log.filter_map(|it| it.metadata_file.rsplit('/').next()).chain([&**latest]));
+        let suspects = versions.values().enumerate().filter(|(place, names)| *place == 0 || names.len() > 1);
+        for name in suspects.flat_map(|(_, names)| names).filter(|name| !ancestors.contains(name.as_str())) {
+            let other = read(&format!("{folder}/{name}"))?.table_uuid;
+            if other.is_some() && other != metadata.table_uuid {
+                return Err(ambiguous(latest, name));
+            }
+        }
+        Ok(metadata)
+    }
+}
+
+fn stem(name: &str) -> Option<&str> {
+    SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
+}
+
+/// The number in a metadata file's name. One that has only a UUID is not committed.
+fn version(name: &str) -> Option<u64> {
+    const UUID_CHARACTERS: usize = 36;
+    let stem = stem(name)?;
+    match stem.strip_prefix('v') {
+        Some(rest) => rest.split('-').next()?.parse().ok(),
+        None => stem.split_once('-').filter(|_| stem.len() != UUID_CHARACTERS)?.0.parse().ok(),
+    }
+}

@@ -1,0 +1,52 @@
+//! Access to a table's files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_core::{Result, SqlState};
+
+/// How many metadata files are fetched at once.
+const FILES_AT_ONCE: usize = 16;
+
+/// The files that may be read, by absolute path or `s3://` URL, without escapes. Calls block. A missing file is `58P01`.
+pub trait Storage: Send + Sync {
+    /// The names and sizes of the files directly in a folder, in any order. A folder that doesn't exist has none.
+    fn list(&self, folder: &str) -> Result<Vec<(String, u64)>>;
+
+    /// Some whole files, in their order.
+    fn read_all(&self, urls: &[String]) -> Result<Vec<Bytes>>;
+
+    /// A part of a file.
+    fn read_range(&self, url: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// One whole file.
+    fn read(&self, url: &str) -> Result<Bytes> {
+        Ok(self.read_all(&[url.into()])?.remove(0))
+    }
+}
+
+/// The contents of many files, of which only a few are held at a time.
+pub fn read_each(storage: Arc<dyn Storage>, urls: Vec<String>) -> impl Iterator<Item = Result<Bytes>> + Send {
+    (0..urls.len()).step_by(FILES_AT_ONCE).flat_map(move |start| {
+        match storage.read_all(&urls[start..urls.len().min(start + FILES_AT_ONCE)]) {
+            Ok(files) => files.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        }
+    })
+}
+
+/// A location as writers spell it, such as `file:/data/t` or `s3a://lake/t`, in the form that a [`Storage`] takes.
+pub fn url_of(location: &str) -> Result<String> {
+    match location.split_once(":/").filter(|(scheme, _)| !scheme.contains('/')) {
+        None => Ok(location.into()),
+        Some(("s3" | "s3a" | "s3n", rest)) => Ok(format!("s3:/{rest}")),
+        Some(("file", rest)) if !rest.starts_with('/') => Ok(format!("/{rest}")),
+        Some(("file", rest)) if rest.starts_with("//") => Ok(rest[1..].into()),
+        // The rest may have a password or a signature.
+        Some((scheme, _)) => Err(SqlState::FORBIDDEN.error(format!(
+            "the table has a file at a URL that begins with \"{scheme}://\", which is not in a folder or a bucket that every \
+             worker was given with --external"
+        ))),
+    }
+}
