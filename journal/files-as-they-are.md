@@ -11,7 +11,7 @@ A trial as a new team would make it loaded none of its history: Parquet with str
 | A column that a file lacks | Its default. Each reader reports which columns it has found, and one that no file has is an error. | The default without that check: a misspelt column would load as NULL. Reading all footers first: a second request for each file, from one worker. |
 | The same in JSON | A notice, as sparse members are usual; an error only if no column matches. | An error would stop a daily load on the day without a coupon. |
 | JSON Lines | One more format of the loader that reads CSV, with the Kafka connector's scanner. So it has the same cutting, lines in errors, input functions, and `FROM STDIN`. | Arrow's JSON reader, not tried: it has its own rules for times and numbers. |
-| Whether a CSV has its folders' columns | The number of fields in the file's first line. Writers differ, and files with all columns loaded before. | Deciding for each line would take a short line for a whole one. An option would be one more thing to find. |
+| Whether a CSV has its folders' columns | The number of fields in the file's first line. Writers differ, and files with all columns loaded before. That could misread, and [was replaced](table-formats.md#csv-in-partitions). | Deciding for each line would take a short line for a whole one. An option would be one more thing to find. |
 | `ON_ERROR ignore` | PostgreSQL 17's rule: only values that aren't of their type. After the first, each value of that column in the batch is tried alone. | Skipping lines with a wrong number of fields too would turn a wrong delimiter into an empty load. |
 | Compression | By the name. A file's first bytes only name its form in an error. | Going by the bytes would take a request for each file before the files can be cut. |
 

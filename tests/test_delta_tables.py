@@ -121,7 +121,7 @@ def test_a_table_in_a_bucket_loads(stack, launch, tmp_path):
 def test_partition_values_come_from_the_log_in_any_time_zone(lake, folder):
     noon = datetime(2026, 5, 1, 12, 0, 0, 5)
     values = {
-        "a text": ["a/b c%20=é", "__x", None],
+        "a text": ["a/b c%20=é", "", None],
         "b date": [date(1969, 12, 31), date(2026, 5, 1), None],
         "c timestamptz": [noon.replace(tzinfo=UTC), datetime(1960, 1, 1, tzinfo=UTC), None],
         "d timestamp": [noon, datetime(1960, 1, 1), None],

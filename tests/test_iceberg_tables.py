@@ -237,6 +237,8 @@ def test_equality_deletes_go_by_nested_widened_and_added_columns(lake, create):
     add_deletes(table, pa.table({"s": pa.array([{"k": 7}, None], nested)}), {"s": 2, "k": 3}, 2, key=["k"])
     add_deletes(table, pa.table({"id": [2, 5], "z": [None, 1]}), {"id": 1, "z": 4}, 2)
     assert lake.load("id int", table.location(), ICEBERG) == [{"id": 5}, {"id": 6}]
+    add_deletes(table, pa.table({"k": [9]}), {"k": 3}, 2)
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 6}]
 
 
 def test_a_position_delete_file_may_name_several_data_files_and_those_of_its_own_commit(lake, create):
@@ -259,7 +261,8 @@ def test_a_table_that_duckdb_has_changed_loads_through_the_catalog(stack, launch
     lake, duckdb = Loader(cluster), stack.enter_context(bucket.duckdb())
     options = f"{ICEBERG}, CATALOG '{bucket.address}', WAREHOUSE 's3://warehouse'"
     # SeaweedFS takes no deletion vectors in a warehouse's own bucket.
-    duckdb.sql(f"""CREATE TABLE lake.shop.orders (id int, day date, key uuid, total decimal(9, 2), place struct(lat int))
+    duckdb.sql(f"""CREATE TABLE lake.shop.orders
+        (id int, day date, key uuid, total decimal(9, 2), place struct(lat int))
         PARTITIONED BY (day) WITH ('format-version' = '{version}', 'write.data.path' = 's3://bucket/data')""")
     columns = "id int, day date, key uuid, total numeric, place jsonb"
     assert lake.load(columns, "shop.orders", options) == []
@@ -324,7 +327,7 @@ def test_what_is_not_supported_or_outside_external_is_refused(lake, create, fold
         ("42501", "--external", {"file_path": f"file:{outside}"}),
         ("42501", "--external", {"file_path": f"{folder}/../outside.parquet"}),
         ("42501", "hdfs://", {"file_path": "hdfs://namenode/a.parquet"}),
-        ("58030", "has changed", {"file_size_in_bytes": 100}),
+        ("58030", "another size", {"file_size_in_bytes": 100}),
     ]:
         change_metadata(table, change) if callable(change) else change_entries(table, **change)
         with refused(sqlstate, saying):

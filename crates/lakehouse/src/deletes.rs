@@ -153,9 +153,14 @@ impl Group {
 
     fn add_keys(&mut self, file: &DeleteFile, batch: &RecordBatch, projection: &Projection) -> Result<()> {
         let fields = batch.schema_ref().fields();
-        let values = file.key.iter().map(|column| match projection.find(fields, column)? {
-            Some(index) => projection.apply(column, batch.column(index)),
-            None => Err(damaged(&file.url, format!("it lacks the column \"{}\" of its equality deletes", column.name))),
+        let values = file.key.iter().map(|column| {
+            // DuckDB writes a nested field without the structs around it.
+            for column in [column, innermost(column)] {
+                if let Some(index) = projection.find(fields, column)? {
+                    return projection.apply(column, batch.column(index));
+                }
+            }
+            Err(damaged(&file.url, format!("it lacks the column \"{}\" of its equality deletes", column.name)))
         });
         let encoded = encode(&file.key, &values.collect::<Result<Vec<_>>>()?)?;
         let ids = |columns: &[Column]| Vec::from_iter(columns.iter().map(|column| innermost(column).id));

@@ -199,10 +199,14 @@ impl OpenFile {
                 let parts: io::Result<_> = ranges.into_iter().map(read).collect();
                 let now = local.metadata().map_err(|error| of_disk(url, error))?;
                 let now = local_file(url.clone(), &now);
-                if now.bytes == self.file.bytes && (self.file.in_table.is_some() || now.version == self.file.version) {
-                    parts.map_err(|it| of_disk(url, it))
-                } else {
-                    Err(changed(url))
+                match (now.bytes == self.file.bytes, &self.file.in_table) {
+                    (false, Some(_)) => {
+                        Err(IO_ERROR.error(format!("\"{url}\" has another size than its table's metadata says")))
+                    }
+                    (true, in_table) if in_table.is_some() || now.version == self.file.version => {
+                        parts.map_err(|it| of_disk(url, it))
+                    }
+                    _ => Err(changed(url)),
                 }
             }
             Source::Object(bucket) => {

@@ -50,7 +50,7 @@ pub fn snapshot(storage: Arc<dyn Storage>, folder: &str, version: Option<u64>) -
             let url = from_kernel_url(&root.join(&added.path).map_err(|error| damaged(folder, error))?)?;
             let partition = partitioning.iter().map(|(field, column)| {
                 let is_its = |name: &String| name.to_lowercase() == column.stored_names[0].to_lowercase();
-                let text = added.partition_values.iter().find(|(name, _)| is_its(name)).map_or("", |(_, text)| text);
+                let text = added.partition_values.iter().find(|(name, _)| is_its(name)).map(|(_, text)| &**text);
                 Ok((column.id, partition_value(field, text).map_err(|error| damaged(&url, error.message))?))
             });
             let (partition, bytes) = (partition.collect::<Result<_>>()?, added.size.try_into().unwrap_or_default());
@@ -117,10 +117,11 @@ fn kind(given: &DataType, mode: ColumnMappingMode, last_id: &mut i32) -> Kind {
     })
 }
 
-/// The protocol has an empty `text` stand for NULL in any type.
-fn partition_value(field: &StructField, text: &str) -> Result<Literal> {
+/// An empty `text` is NULL, except in a column of strings, as Spark and `deltalake` read it.
+fn partition_value(field: &StructField, text: Option<&str>) -> Result<Literal> {
     let primitive = field.data_type().as_primitive_opt().ok_or_else(|| unsupported("a nested partition column"))?;
-    Ok(match primitive.parse_scalar(text).map_err(|error| SqlState::DATA_EXCEPTION.error(error))? {
+    Ok(match primitive.parse_scalar(text.unwrap_or_default()).map_err(|error| SqlState::DATA_EXCEPTION.error(error))? {
+        Scalar::Null(_) if text.is_some() && *primitive == PrimitiveType::String => Literal::Text(String::new()),
         Scalar::Null(_) => Literal::Null,
         Scalar::Boolean(value) => Literal::Text(value.to_string()),
         Scalar::Byte(value) => Literal::Integer(value.into()),
