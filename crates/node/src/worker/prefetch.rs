@@ -9,7 +9,7 @@
 //!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
 //! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,
-//! which would otherwise clog that path until the worker failed its probes. But a bulk load outruns any path, so it turns back
+//! which would never keep up either. But a bulk load outruns any path, so it turns back
 //! if the owners prove no faster: their links are the ones that epochs wait for.
 
 use std::convert::Infallible;
@@ -74,15 +74,7 @@ impl Shared {
         let mut prefetcher = if is_newcomer { Prefetcher::largest_first(store) } else { Prefetcher::new(store) };
         let (mut gauge, began) = (Gauge::default(), Instant::now());
         loop {
-            let outcome = tokio::select! {
-                biased;
-                outcome = self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes) => outcome,
-                () = self.left_out_for_the_bucket() => {
-                    self.prefetch_source.lock().turn_to_owners(0.0);
-                    continue;
-                }
-            };
-            let is_warm = match outcome {
+            let is_warm = match self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes).await {
                 Ok((_, fetched)) => {
                     let (mib, left_mib) = (fetched.cold_bytes >> 20, fetched.left_bytes >> 20);
                     if mib > 0 {
@@ -90,8 +82,8 @@ impl Shared {
                             "it has fetched {mib} MiB of the partitions that it gains, and lacks {left_mib}"
                         );
                     }
-                    if gauge.has_stalled(&fetched, began.elapsed()) {
-                        self.prefetch_source.lock().turn_to_owners(rate(&fetched));
+                    if gauge.has_stalled(&fetched, began.elapsed()) || is_narrow(&fetched) {
+                        self.prefetch_source.lock().turn_to_owners(rate((fetched.cold_bytes, fetched.took)));
                     }
                     gauge.read(fetched)
                 }
@@ -110,16 +102,6 @@ impl Shared {
             leader.post(&ToLeader::Warmed(ticket, is_warm));
             if is_warm {
                 let _ = timeout(PAUSE, self.announced.notified()).await;
-            }
-        }
-    }
-
-    /// Returns once it is next left out while its requests to the bucket fare badly.
-    async fn left_out_for_the_bucket(&self) {
-        let mut left_out = self.left_out.subscribe();
-        while left_out.changed().await.is_ok() {
-            if left_out.borrow().is_some() && self.host.store.bucket().symptom().is_some() {
-                return;
             }
         }
     }
@@ -242,8 +224,9 @@ impl Source {
 
     /// Turns back after a slow fetch from the owners, unless that was twice as fast as the bucket.
     fn judge_owners(&mut self, fetched: &Fetched) {
-        let is_slow = fetched.took > QUICK && fetched.cold_bytes > FEW_BYTES;
-        if is_slow && matches!(*self, Self::Owners(bucket_rate) if rate(fetched) < 2.0 * bucket_rate) {
+        let (bytes, took) = fetched.from_owners;
+        let is_slow = took > QUICK && bytes > FEW_BYTES;
+        if is_slow && matches!(*self, Self::Owners(bucket_rate) if rate((bytes, took)) < 2.0 * bucket_rate) {
             tracing::info!("the partitions' owners are no faster, and it turns back to the bucket");
             *self = Self::Bucket;
         }
@@ -251,8 +234,13 @@ impl Source {
 }
 
 /// In bytes a second.
-fn rate(fetched: &Fetched) -> f64 {
-    fetched.cold_bytes as f64 / fetched.took.as_secs_f64()
+fn rate((bytes, took): (u64, Duration)) -> f64 {
+    bytes as f64 / took.as_secs_f64()
+}
+
+/// Whether a fetch was so slow that not even the smallest would be [`QUICK`]. That needs no [`TRIAL`].
+fn is_narrow(fetched: &Fetched) -> bool {
+    fetched.cold_bytes >= FEW_BYTES && rate((fetched.cold_bytes, fetched.took)) < rate((FEW_BYTES, QUICK))
 }
 
 /// Sizes a handover's fetches, and judges from them whether the worker is warm.
@@ -285,7 +273,7 @@ impl Gauge {
     }
 
     /// Whether a fetch shows the cache to be warm: it has got all of a commit quickly, or else is not cold, and will get no warmer.
-    fn read(&mut self, Fetched { cold_bytes, left_bytes, took }: Fetched) -> bool {
+    fn read(&mut self, Fetched { cold_bytes, left_bytes, took, .. }: Fetched) -> bool {
         if left_bytes > 0 {
             let growth = (2 * QUICK).div_duration_f64(took).min(MAX_GROWTH);
             self.next_bytes = FEW_BYTES.max((cold_bytes as f64 * growth) as u64);
@@ -308,7 +296,7 @@ mod tests {
 
     fn fetched((mib, left_mib): (u64, u64), seconds: f64) -> Fetched {
         let took = Duration::from_secs_f64(seconds);
-        Fetched { cold_bytes: mib * MIB, left_bytes: left_mib * MIB, took }
+        Fetched { cold_bytes: mib * MIB, left_bytes: left_mib * MIB, took, from_owners: (mib * MIB, took) }
     }
 
     #[test]
@@ -322,7 +310,7 @@ mod tests {
     }
 
     #[test]
-    fn it_stays_with_the_owners_only_if_they_are_faster_or_the_bucket_has_had_it_left_out() {
+    fn it_stays_with_the_owners_only_if_they_are_faster() {
         let stays = |bucket_mib: u64| {
             let mut source = Source::Bucket;
             source.turn_to_owners((bucket_mib * MIB) as f64);

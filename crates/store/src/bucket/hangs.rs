@@ -103,6 +103,11 @@ impl Bucket {
         range: Option<Range<u64>>,
         bytes: u64,
     ) -> object_store::Result<Bytes> {
+        // Nobody waits for a paced download, so it may as well wait out a hang.
+        if let Some((pacer, range)) = self.pacer.as_ref().zip(range.clone()) {
+            let get = |part: Range<u64>| Box::pin(self.download(path, Some(part.clone()), part.end - part.start));
+            return pacer.download(range, get).await;
+        }
         let offset = range.as_ref().map_or(0, |range| range.start);
         let received = Received::default();
         let download = self.download_noting(path, range, bytes, &received);

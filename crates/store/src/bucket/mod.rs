@@ -20,6 +20,7 @@ mod file_reads;
 mod fingerprint;
 mod hangs;
 mod hedge;
+mod pacing;
 mod probe;
 mod reserve;
 mod s3;
@@ -56,6 +57,7 @@ use self::file_reads::FileReads;
 use self::fingerprint::Endpoint;
 use self::hangs::Hanging;
 use self::hedge::{Attempt, Direction, Priority, SMALL_BYTES, TIMEOUT, Traffic};
+use self::pacing::Pacer;
 pub use self::probe::FailedRead;
 use self::s3::S3;
 pub use self::served::{Note, forget_store};
@@ -148,6 +150,8 @@ pub struct Bucket {
     repairs: bool,
     /// Unless it is [waiting out hangs](Self::waiting_out_hangs).
     hanging: Option<Arc<Hanging>>,
+    /// If it is [`Self::paced`].
+    pacer: Option<Arc<Pacer>>,
     /// If it has been [`Self::slowed`], the requests so far.
     slowed: Option<Arc<AtomicU64>>,
 }
@@ -183,6 +187,7 @@ impl Bucket {
             repairs: false,
             hanging: Some(Arc::default()),
             tries_files_first: false,
+            pacer: None,
             slowed: None,
         }
     }
@@ -384,6 +389,11 @@ impl Bucket {
     /// Its listings pass delete markers slowly.
     pub fn in_background(&self) -> Self {
         Self { priority: Priority::Background, ..self.clone() }
+    }
+
+    /// The same, with downloads that are [paced](pacing) together if they cross a network.
+    pub(crate) fn paced(self) -> Self {
+        Self { pacer: self.unpooled.is_some().then(Arc::default), ..self }
     }
 
     /// Whether it is a folder, in which a deleted file leaves no trace that would slow a listing.

@@ -41,6 +41,8 @@ pub struct Fetched {
     pub left_bytes: u64,
     /// The time that the cold ones took.
     pub took: Duration,
+    /// The part of those that the owners have sent, and its time.
+    pub from_owners: (u64, Duration),
 }
 
 impl Prefetcher {
@@ -105,25 +107,33 @@ impl Prefetcher {
             }
         }
 
-        let began = Instant::now();
+        let (began, mut copied_bytes) = (Instant::now(), 0);
         for (owner, extents) in by_owner {
             if let Some(ask) = &ask_owner
-                && let Err(error) = self.copy(ask, &commit.members[owner].address, &extents).await
+                && let Err(error) = self.copy(ask, &commit.members[owner].address, &extents, &mut copied_bytes).await
             {
                 tracing::info!("{} doesn't send what it has cached: {error}", commit.members[owner].name);
             }
         }
+
+        let from_owners = (copied_bytes, began.elapsed());
 
         // An object at a time, so that requests are few and large.
         cold.sort_by_key(|segment| (segment.extent.object, segment.extent.offset));
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Fetched { cold_bytes, left_bytes, took: began.elapsed() })
+        Ok(Fetched { cold_bytes, left_bytes, took: began.elapsed(), from_owners })
     }
 
-    /// Copies segments from their `owner`'s disk cache to this one's.
-    async fn copy(&self, ask_owner: &AskOwner, owner: &PeerAddress, mut segments: &[Extent]) -> Result<()> {
+    /// Copies segments from their `owner`'s disk cache to this one's, and counts their bytes.
+    async fn copy(
+        &self,
+        ask_owner: &AskOwner,
+        owner: &PeerAddress,
+        mut segments: &[Extent],
+        copied_bytes: &mut u64,
+    ) -> Result<()> {
         while !segments.is_empty() {
             let starts = segments.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.len)));
             let batch;
@@ -131,6 +141,7 @@ impl Prefetcher {
             let mut by_object = BTreeMap::<_, Vec<_>>::new();
             for (extent, bytes) in batch.iter().zip(ask_owner(owner.clone(), batch.to_vec()).await?) {
                 if let Some(bytes) = bytes.filter(|bytes| crc32fast::hash(bytes) == extent.checksum) {
+                    *copied_bytes += extent.len;
                     by_object.entry(extent.object).or_default().push((extent.offset, bytes));
                 }
             }

@@ -177,7 +177,7 @@ impl Store {
     /// as a handover's would never be quick behind a second home's.
     pub(crate) fn for_prefetching(&self) -> Self {
         let (bucket, bytes) =
-            (self.bucket.clone().waiting_out_hangs(), self.fetch_bytes.saturating_mul(READERS_AT_ONCE));
+            (self.bucket.clone().waiting_out_hangs().paced(), self.fetch_bytes.saturating_mul(READERS_AT_ONCE));
         Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Window::yielding(), bytes).into(), ..self.clone() }
     }
 
