@@ -85,6 +85,11 @@ impl<T: Clone> Watch<T> {
         *count = has_passed.then(|| count.unwrap_or(0));
     }
 
+    /// How long the oldest request has taken so far, or else zero.
+    pub(crate) fn longest(&self) -> Duration {
+        self.0.lock().running.values().next().map_or(Duration::ZERO, |(began, _)| began.elapsed())
+    }
+
     /// The oldest request, if it is overdue, and how long it has taken.
     pub(crate) fn overdue(&self) -> Option<(Duration, T)> {
         let (began, request) = self.0.lock().running.values().next()?.clone();

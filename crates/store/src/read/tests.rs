@@ -14,6 +14,7 @@ use seamline_core::{Changes, Generation, ObjectName};
 
 use crate::segment::Segment;
 use crate::storage::store::Access;
+use crate::storage::write_behind::Urgency;
 use crate::trace::run::Run;
 use crate::{Bucket, Cut, Found, Key, Layout, LocalIndex, Sorted, Store, Trace};
 
@@ -81,7 +82,7 @@ async fn stored_as(
         let (place, _) = segment.append_to(object, &mut bytes);
         run.push(layout, segment, place, usize::MAX);
     }
-    store.disk.write(object, 0, bytes.clone().into()).await;
+    store.disk.write(object, vec![(0, bytes.clone().into())], Urgency::Foreground).await;
     store.bucket().put(object, bytes.into()).await.unwrap();
     Trace::new(Arc::new(layout.clone()), vec![Arc::new(run)])
 }

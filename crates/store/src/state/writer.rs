@@ -29,6 +29,7 @@ use crate::block::unpack_to_repack;
 use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
+use crate::storage::write_behind::Urgency;
 use crate::trace::run::{Hold, Run};
 use crate::{Cut, Key, Layout, Page, Pool, Store, Trace, joined, retry};
 
@@ -384,7 +385,8 @@ impl Writer<'_> {
                 let bytes = bytes.clone();
                 if is_vital { bucket.put_vital(name, bytes).await } else { bucket.put(name, bytes).await }
             });
-            let keep = OptionFuture::from(rows.map(|rows| store.disk.write(name, 0, rows)));
+            let urgency = if is_awaited { Urgency::Foreground } else { Urgency::Background };
+            let keep = OptionFuture::from(rows.map(|rows| store.disk.write(name, vec![(0, rows)], urgency)));
             futures::join!(upload, keep).0.map(|()| stored.lock().push(name))
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

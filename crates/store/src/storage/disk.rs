@@ -5,6 +5,9 @@
 //! same reason nothing is recorded about the files, and a restarted worker uses them at once. They are sparse: a part
 //! that was never fetched reads as zeros, and fails its checksum like any other damage.
 //!
+//! Nor is the disk trusted to answer. Every call that can wait for it runs on the blocking pool. A read that is overdue is a miss, as are
+//! all that would need the device until it ends. A write that takes long goes on [behind](super::write_behind) its caller, or is dropped.
+//!
 //! An object is *hot* while epochs use it, and else *cold*. Cold objects have the free room, or an eighth of the cache if that is
 //! more, and beyond it evict only each other. So no backfill or query, however much it reads, makes epochs wait for the bucket.
 //! Nor does a *local* object, which only saves work: it goes before any other hot one.
@@ -17,14 +20,17 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, openat2};
 use seamline_core::{Extent, Generation, ObjectName};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::time::timeout;
 
-use crate::watch::Watch;
+use crate::storage::write_behind::{Pieces, Urgency, WritesBehind};
+use crate::watch::{OVERDUE, Watch};
 
 /// The sweeps that an unneeded object survives, as reads of the last commits may still want it.
 const SWEEPS_OF_GRACE: u32 = 2;
@@ -49,6 +55,14 @@ pub(crate) struct DiskCache {
     open: Mutex<BTreeMap<ObjectName, Arc<File>>>,
     /// The calls that may wait for the device, each with its file and its offset there.
     pub watch: Watch<Option<(ObjectName, u64)>>,
+    /// The reads and the writes among those.
+    reads: Watch,
+    writes: Watch,
+    behind: WritesBehind,
+    /// The objects that have been swept out, and whose files have yet to be deleted.
+    swept: Mutex<Vec<ObjectName>>,
+    /// Held by the thread that deletes those.
+    deleting: Arc<tokio::sync::Mutex<()>>,
     /// Held by the thread of a probe, so that a disk that hangs costs only one.
     probing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -81,14 +95,15 @@ pub(crate) type Spared = Arc<()>;
 
 impl DiskCache {
     pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
-        let (index, open, watch, probing) = Default::default();
-        let cache = Self { folder, capacity_bytes, index, open, watch, probing };
+        let (index, open, watch, reads, writes, behind, swept, deleting, probing) = Default::default();
+        let cache =
+            Self { folder, capacity_bytes, index, open, watch, reads, writes, behind, swept, deleting, probing };
         if let Some(folder) = &cache.folder {
             fs::create_dir_all(folder)?;
             for file in fs::read_dir(folder)? {
                 let file = file?;
                 if let Some(name) = file.file_name().to_str().and_then(|name| name.parse().ok()) {
-                    cache.make_room(name, file.metadata()?.blocks() * 512);
+                    cache.make_room(name, file.metadata()?.blocks().max(1) * 512);
                 }
             }
         }
@@ -99,23 +114,43 @@ impl DiskCache {
     ///
     /// What the operating system still has in memory is copied at once. The device is asked for all the rest together,
     /// and a thread of the blocking pool waits for it, so the caller's thread never does.
-    pub async fn read(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
-        let (mut found, mut slow, mut files) = (vec![None; extents.len()], Vec::new(), BTreeMap::new());
-        let mut first = 0;
+    pub async fn read(self: &Arc<Self>, extents: &[Extent]) -> Vec<Option<Bytes>> {
+        // First, as the file has a write once that is no longer pending.
+        let mut found = {
+            let pending = self.behind.pending();
+            Vec::from_iter(extents.iter().map(|&extent| pending.get(extent)))
+        };
+        let (mut slow, mut unopened, mut files, mut first) = (Vec::new(), Vec::new(), BTreeMap::new(), 0);
         for adjacent in extents.chunk_by(|a, b| a.object == b.object && a.offset + a.len == b.offset) {
             let object = adjacent[0].object;
-            if let Some(file) = files.entry(object).or_insert_with(|| self.open_file(object)) {
-                let mut read = Read::new(first, file.clone(), adjacent);
-                if read.try_at_once() { read.verify_into(&mut found) } else { slow.push(read) }
+            if found[first..][..adjacent.len()].iter().any(Option::is_none) {
+                match files.entry(object).or_insert_with(|| self.open_at_once(object)) {
+                    Ok(Some(file)) => {
+                        let mut read = Read::new(first, file.clone(), adjacent);
+                        if read.try_at_once() { read.verify_into(&mut found) } else { slow.push(read) }
+                    }
+                    Ok(None) => {}
+                    Err(_) => unopened.push((first, adjacent.to_vec())),
+                }
             }
             first += adjacent.len();
         }
-        if let Some(Extent { object, offset, .. }) = slow.first().map(|read| read.extents[0]) {
-            let _watched = self.watch.begin(Some((object, offset)));
-            let done = off_thread(|| read_together(slow)).await;
-            done.into_iter().for_each(|read| read.verify_into(&mut found));
+        if slow.len() + unopened.len() > 0 && self.reads.overdue().is_none() {
+            let this = self.clone();
+            let done = within(OVERDUE, move || this.read_blocking(slow, unopened)).await;
+            done.into_iter().flatten().for_each(|read| read.verify_into(&mut found));
         }
         found
+    }
+
+    /// Makes some `reads`, and those of files that are yet `unopened`, each with the index of its first extent.
+    fn read_blocking(&self, mut reads: Vec<Read>, unopened: Vec<(usize, Vec<Extent>)>) -> Vec<Read> {
+        let _reading = self.reads.begin(());
+        for (first, extents) in unopened {
+            reads.extend(self.open_file(extents[0].object).map(|file| Read::new(first, file, &extents)));
+        }
+        let _watched = self.watch.begin(reads.first().map(|read| (read.extents[0].object, read.extents[0].offset)));
+        read_together(reads)
     }
 
     /// Has the device start on some extents that a sequential reader will want next. Nothing waits for it.
@@ -125,27 +160,32 @@ impl DiskCache {
             let file = File::open(folder.join(extent.object.without_prefix().to_string())).ok()?;
             fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed).ok()
         };
-        if has_threads() {
+        if has_threads() && self.watch.overdue().is_none() {
             tokio::task::spawn_blocking(move || extents.into_iter().for_each(|extent| _ = advise(extent)));
         }
     }
 
-    /// Keeps some bytes of an object, if there is room on the disk. The caller's thread doesn't wait for the device.
-    pub async fn write(self: &Arc<Self>, name: ObjectName, offset: u64, bytes: Bytes) {
-        self.write_together(name, vec![(offset, bytes)]).await
-    }
-
-    /// The same for several `pieces` of an object, each with its offset. They share one call to the blocking pool and one
-    /// opening of the file, either of which costs more than writing a small segment.
-    pub async fn write_together(self: &Arc<Self>, name: ObjectName, pieces: Vec<(u64, Bytes)>) {
-        if !pieces.is_empty() {
-            let this = self.clone();
-            off_thread(move || this.write_blocking(name, &pieces)).await
+    /// Keeps some `pieces` of an object, if there is room on the disk, and unless that has stalled with many writes to make. They share
+    /// one call to the blocking pool and one opening of the file, either of which costs more than writing a small segment.
+    pub async fn write(self: &Arc<Self>, name: ObjectName, mut pieces: Pieces, urgency: Urgency) {
+        if self.reads.overdue().is_some() {
+            // They were fetched only because the disk is slow to read them.
+            let index = self.index.lock();
+            pieces.retain(|(offset, bytes)| !index.is_noted(name, *offset, bytes.len() as u64));
+        }
+        let patience = urgency.timeout().saturating_sub(self.writes.longest());
+        if pieces.is_empty() || patience.is_zero() && self.behind.pending().is_full() {
+            return;
+        }
+        let (this, pieces) = (self.clone(), Arc::new(pieces));
+        let pending = Arc::downgrade(&pieces);
+        if within(patience, move || this.write_blocking(name, &pieces)).await.is_none() {
+            self.behind.add(name, pending);
         }
     }
 
     fn write_blocking(&self, name: ObjectName, pieces: &[(u64, Bytes)]) {
-        let bytes = pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        let (bytes, _writing) = (pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum(), self.writes.begin(()));
         self.make_room(name, if self.folder.is_some() { bytes } else { 0 });
         let Some(path) = self.path(name) else { return };
         let _watched = self.watch.begin(Some((name, pieces[0].0)));
@@ -170,7 +210,7 @@ impl DiskCache {
         let overdue = self.watch.overdue().and_then(|(_, place)| place);
         let overdue = overdue.and_then(|(name, offset)| Some((self.path(name)?, offset)));
         let turn = self.probing.clone().lock_owned().await;
-        off_thread(move || {
+        within(Duration::MAX, move || {
             if let Some((path, offset)) = overdue {
                 let _ = File::options().write(true).open(&path);
                 let _ = File::open(path).and_then(|file| file.read_at(&mut [0], offset));
@@ -178,7 +218,7 @@ impl DiskCache {
             let _ = (fs::write(&own, [0; PROBE_BYTES]), fs::remove_file(&own));
             drop(turn);
         })
-        .await
+        .await;
     }
 
     /// Remembers that some bytes of an object are here.
@@ -191,9 +231,7 @@ impl DiskCache {
 
     /// Whether this process has written or found the extent, and not evicted it. Nothing is read.
     pub fn is_noted(&self, extent: Extent) -> bool {
-        let index = self.index.lock();
-        let last = index.objects.get(&extent.object).and_then(|it| it.noted.range(..=extent.offset).next_back());
-        last.is_some_and(|(_, &end)| extent.offset + extent.len <= end)
+        self.index.lock().is_noted(extent.object, extent.offset, extent.len)
     }
 
     /// The size of all that it holds.
@@ -237,7 +275,7 @@ impl DiskCache {
     }
 
     /// Drops the objects that have for a while been neither `needed` nor read, and returns their names.
-    pub fn sweep(&self, needed: &BTreeSet<ObjectName>) -> BTreeSet<ObjectName> {
+    pub fn sweep(self: &Arc<Self>, needed: &BTreeSet<ObjectName>) -> BTreeSet<ObjectName> {
         let (mut unneeded, _closed) = (BTreeSet::new(), std::mem::take(&mut *self.open.lock()));
         self.index.lock().sweeps += 1;
         for (name, object) in &mut self.index.lock().objects {
@@ -245,8 +283,34 @@ impl DiskCache {
             object.sweeps_unneeded = if is_needed { 0 } else { object.sweeps_unneeded + 1 };
             unneeded.extend((object.sweeps_unneeded > SWEEPS_OF_GRACE).then_some(*name));
         }
-        unneeded.iter().for_each(|&name| self.evict(name));
+        unneeded.iter().for_each(|&name| self.index.lock().remove(name));
+        self.swept.lock().extend(&unneeded);
+        if !has_threads() {
+            self.delete_swept();
+        } else if let Some(turn) = self.deleting.clone().try_lock_owned().ok().filter(|_| !self.swept.lock().is_empty())
+        {
+            let this = self.clone();
+            tokio::task::spawn_blocking(move || (this.delete_swept(), drop(turn)));
+        }
         unneeded
+    }
+
+    fn delete_swept(&self) {
+        let next = || self.swept.lock().pop();
+        // An object may have been fetched again meanwhile.
+        std::iter::from_fn(next).filter(|&name| !self.index.lock().has_file(name)).for_each(|name| self.delete(name));
+    }
+
+    /// An object's file, or `None` if it has none. It fails rather than wait for the device, or for a call that does.
+    fn open_at_once(&self, name: ObjectName) -> rustix::io::Result<Option<Arc<File>>> {
+        if let Some(file) = self.open.lock().get(&name) {
+            return Ok(Some(file.clone()));
+        }
+        let Some(path) = self.path(name).filter(|_| self.index.lock().has_file(name)) else { return Ok(None) };
+        // A new time of access would be a write.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOATIME;
+        let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?;
+        Ok(Some(self.keep_open(name, file.into())))
     }
 
     fn open_file(&self, name: ObjectName) -> Option<Arc<File>> {
@@ -254,7 +318,11 @@ impl DiskCache {
             return Some(file.clone());
         }
         let (path, _watched) = (self.path(name)?, self.watch.begin(Some((name, 0))));
-        let file = Arc::new(File::open(path).ok()?);
+        Some(self.keep_open(name, File::open(path).ok()?))
+    }
+
+    fn keep_open(&self, name: ObjectName, file: File) -> Arc<File> {
+        let file = Arc::new(file);
         self.index.lock().touch(name);
         // Each read names all that it needs, so read-ahead would be waste.
         let _ = fadvise(&file, 0, None, Advice::Random);
@@ -262,7 +330,7 @@ impl DiskCache {
         let closed = (open.len() >= MAX_OPEN_FILES).then(|| std::mem::take(&mut *open));
         open.insert(name, file.clone());
         drop((open, closed));
-        Some(file)
+        file
     }
 
     /// Counts `bytes` more of an object, and evicts the least recently used of a class until all fit.
@@ -273,7 +341,8 @@ impl DiskCache {
             index.bytes += bytes;
         }
         while let Some(victim) = self.victim() {
-            self.evict(victim);
+            self.index.lock().remove(victim);
+            self.delete(victim);
         }
     }
 
@@ -288,11 +357,7 @@ impl DiskCache {
         victim.map(|(name, _)| *name)
     }
 
-    fn evict(&self, name: ObjectName) {
-        {
-            let mut index = self.index.lock();
-            index.bytes -= index.objects.remove(&name).map_or(0, |object| object.bytes);
-        }
+    fn delete(&self, name: ObjectName) {
         let _closed = self.open.lock().remove(&name);
         let _watched = self.watch.begin(None);
         self.path(name).map(fs::remove_file);
@@ -304,6 +369,19 @@ impl DiskCache {
 }
 
 impl Index {
+    fn is_noted(&self, name: ObjectName, offset: u64, len: u64) -> bool {
+        let last = self.objects.get(&name).and_then(|it| it.noted.range(..=offset).next_back());
+        last.is_some_and(|(_, &end)| offset + len <= end)
+    }
+
+    fn has_file(&self, name: ObjectName) -> bool {
+        self.objects.get(&name).is_some_and(|object| object.bytes > 0)
+    }
+
+    fn remove(&mut self, name: ObjectName) {
+        self.bytes -= self.objects.remove(&name).map_or(0, |object| object.bytes);
+    }
+
     fn touch(&mut self, name: ObjectName) -> &mut Object {
         let object = self.objects.entry(name).or_default();
         self.uses += 1;
@@ -328,9 +406,9 @@ fn has_threads() -> bool {
     Handle::try_current().is_ok_and(|runtime| runtime.runtime_flavor() != RuntimeFlavor::CurrentThread)
 }
 
-/// Runs work that may wait for the device on the blocking pool, if there is one.
-async fn off_thread<T: Default + Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if has_threads() { tokio::task::spawn_blocking(work).await.unwrap_or_default() } else { work() }
+/// Runs work that may wait for the device on the blocking pool, if there is one. After this `time` it goes on without its caller.
+async fn within<T: Send + 'static>(time: Duration, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    if has_threads() { timeout(time, tokio::task::spawn_blocking(work)).await.ok()?.ok() } else { Some(work()) }
 }
 
 /// One system call's worth of reading: adjacent extents of a file, each into a buffer of its own.
@@ -383,7 +461,7 @@ impl Read {
     fn verify_into(self, found: &mut [Option<Bytes>]) {
         for ((place, extent), bytes) in found[self.first..].iter_mut().zip(self.extents).zip(self.buffers) {
             let is_sound = bytes.len() as u64 == extent.len && crc32fast::hash(&bytes) == extent.checksum;
-            *place = is_sound.then(|| bytes.into());
+            *place = is_sound.then(|| bytes.into()).or(place.take());
         }
     }
 }
@@ -432,6 +510,29 @@ mod tests {
         assert_eq!(found, [Some(Bytes::from(vec![7; 100])), None, None]);
     }
 
+    /// Each file is a FIFO, which can't be opened for writing until it has a reader.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_disk_that_takes_no_writes_holds_up_no_writer_and_is_given_only_so_many() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = Arc::new(DiskCache::open(Some(folder.path().into()), u64::MAX).unwrap());
+        let (names, bytes) = (Vec::from_iter((0..100).map(name)), Bytes::from(vec![7; 100]));
+        let paths = Vec::from_iter(names.iter().filter_map(|&name| cache.path(name)));
+        paths.iter().for_each(|path| rustix::fs::mkfifoat(CWD, path, Mode::RWXU).unwrap());
+        for &name in &names {
+            cache.write(name, vec![(50, bytes.clone())], Urgency::Foreground).await;
+        }
+        let checksum = crc32fast::hash(&bytes[..10]);
+        let extents = Vec::from_iter(names.iter().map(|&object| Extent { object, offset: 60, len: 10, checksum }));
+        let found = cache.read(&extents).await;
+        let reader = |path| rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty());
+        let _readers = Vec::from_iter(paths.iter().map(reader));
+        while cache.behind.pending().get(extents[0]).is_some() || !cache.writes.longest().is_zero() {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(found.iter().take_while(|it| it.as_deref() == Some(&bytes[..10])).count(), 64);
+        assert_eq!(found.iter().flatten().count(), 64);
+    }
+
     #[test]
     fn a_local_object_gives_way_to_those_of_the_bucket_however_lately_it_was_used() {
         let cache = DiskCache::open(None, 8).unwrap();
@@ -443,7 +544,7 @@ mod tests {
 
     #[test]
     fn cold_objects_have_the_free_room_or_an_eighth_until_the_others_cool() {
-        let cache = DiskCache::open(None, 8).unwrap();
+        let cache = Arc::new(DiskCache::open(None, 8).unwrap());
         add(&cache, 0..5, true);
         assert_eq!(add(&cache, 100..200, false), [0, 1, 2, 3, 4, 197, 198, 199]);
         assert_eq!(add(&cache, 5..9, true), [2, 3, 4, 5, 6, 7, 8, 199]);

@@ -22,6 +22,7 @@ use crate::segment::{Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::memory::MemoryCache;
 use crate::storage::window::Window;
+use crate::storage::write_behind::Urgency;
 use crate::trace::run::FETCHES_AT_ONCE;
 
 /// The most that the starts of one request's segments lie apart, in bytes.
@@ -39,6 +40,7 @@ pub(crate) struct Fetcher {
     bucket: Bucket,
     disk: Arc<DiskCache>,
     memory: Arc<MemoryCache>,
+    urgency: Urgency,
     window: Window,
     budget: ByteBudget,
     requests: Mutex<BTreeMap<Label, Request>>,
@@ -63,8 +65,15 @@ impl Drop for Pending {
 
 impl Fetcher {
     /// Its requests in flight come to `max_bytes` at most, or else there is only one.
-    pub fn new(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, window: Window, max_bytes: u64) -> Self {
-        Self { bucket, disk, memory, window, budget: ByteBudget::new(max_bytes), requests: Mutex::default() }
+    pub fn new(
+        bucket: Bucket,
+        disk: Arc<DiskCache>,
+        memory: Arc<MemoryCache>,
+        urgency: Urgency,
+        max_bytes: u64,
+    ) -> Self {
+        let window = if matches!(urgency, Urgency::Prefetcher) { Window::yielding() } else { Window::fixed() };
+        Self { bucket, disk, memory, urgency, window, budget: ByteBudget::new(max_bytes), requests: Mutex::default() }
     }
 
     /// Fetches a segment into the disk cache, and returns the `wanted` parts of it, perhaps among others. The memory
@@ -125,7 +134,7 @@ impl Pending {
             );
             tokio::task::coop::consume_budget().await;
         }
-        fetcher.disk.write_together(self.1.0, sound).await;
+        fetcher.disk.write(self.1.0, sound, fetcher.urgency).await;
         turn.end(took);
         // No caller can join it from here on, as it would ask for parts too late.
         let segments = self.with_request(|request| std::mem::take(&mut request.segments));
@@ -164,7 +173,7 @@ mod tests {
         }
         let fetcher = |max_bytes| {
             let (disk, memory) = (DiskCache::open(None, u64::MAX).unwrap(), MemoryCache::new(0));
-            Arc::new(Fetcher::new(bucket.clone(), Arc::new(disk), Arc::new(memory), Window::fixed(), max_bytes))
+            Arc::new(Fetcher::new(bucket.clone(), Arc::new(disk), Arc::new(memory), Urgency::Foreground, max_bytes))
         };
         let (fetcher, tight) = (fetcher(u64::MAX), fetcher(2 * segments[0].extent.len));
 

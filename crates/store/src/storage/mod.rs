@@ -11,3 +11,4 @@ mod memory;
 mod waits;
 mod wanted;
 mod window;
+pub(crate) mod write_behind;

@@ -11,6 +11,7 @@ use seamline_core::{Catalog, Commit, Extent, Partition, PeerAddress, Result};
 use tokio::time::Instant;
 
 use crate::storage::wanted::{Candidate, Followed, Wanted};
+use crate::storage::write_behind::Urgency;
 use crate::{Manifest, Store};
 
 /// How many objects are fetched from at a time. A large one takes eight requests.
@@ -146,7 +147,7 @@ impl Prefetcher {
                 }
             }
             for (object, pieces) in by_object {
-                self.store.disk.write_together(object, pieces).await;
+                self.store.disk.write(object, pieces, Urgency::Prefetcher).await;
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::{Cached, MemoryCache};
 use crate::storage::waits::ScanWaits;
-use crate::storage::window::Window;
+use crate::storage::write_behind::Urgency;
 use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
 use crate::{ArrangementId, Block, Bucket, Catalogs, History, Manifest, Symptom, Trace};
@@ -86,8 +86,8 @@ struct Lane {
 }
 
 impl Lane {
-    fn new(bucket: Bucket, (disk, memory): (&Arc<DiskCache>, &Arc<MemoryCache>), window: Window, bytes: u64) -> Self {
-        let fetcher = Arc::new(Fetcher::new(bucket, disk.clone(), memory.clone(), window, bytes));
+    fn new(bucket: Bucket, (disk, memory): (&Arc<DiskCache>, &Arc<MemoryCache>), urgency: Urgency, bytes: u64) -> Self {
+        let fetcher = Arc::new(Fetcher::new(bucket, disk.clone(), memory.clone(), urgency, bytes));
         Self { reads: ByteBudget::new(bytes), fetcher, for_hangs: None }
     }
 }
@@ -120,11 +120,12 @@ impl Store {
 
     fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
         let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
-        let lane = |bucket, bytes| Lane::new(bucket, (&disk, &memory), Window::fixed(), bytes);
-        let for_hangs = Some(lane(bucket.clone().waiting_out_hangs(), fetch_bytes).into());
+        let lane = |bucket, bytes| Lane::new(bucket, (&disk, &memory), Urgency::Foreground, bytes);
+        let background = |bucket, bytes| Lane::new(bucket, (&disk, &memory), Urgency::Background, bytes);
+        let for_hangs = Some(background(bucket.clone().waiting_out_hangs(), fetch_bytes).into());
         Self {
             lane: lane(bucket.clone(), lane_bytes).into(),
-            background_lane: Lane { for_hangs, ..lane(bucket.clone().judging_hangs_apart(), lane_bytes) }.into(),
+            background_lane: Lane { for_hangs, ..background(bucket.clone().judging_hangs_apart(), lane_bytes) }.into(),
             read_lane: lane(bucket.clone(), fetch_bytes).into(),
             long_read_lane: lane(bucket.clone(), fetch_bytes).into(),
             bucket,
@@ -178,7 +179,7 @@ impl Store {
     pub(crate) fn for_prefetching(&self) -> Self {
         let (bucket, bytes) =
             (self.bucket.clone().waiting_out_hangs().paced(), self.fetch_bytes.saturating_mul(READERS_AT_ONCE));
-        Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Window::yielding(), bytes).into(), ..self.clone() }
+        Self { lane: Lane::new(bucket, (&self.disk, &self.memory), Urgency::Prefetcher, bytes).into(), ..self.clone() }
     }
 
     /// The same, for clients' reads, which come in any number and so take turns only with each other.
@@ -466,7 +467,7 @@ impl Store {
             let content = &bytes[extent.offset as usize..][..extent.len as usize];
             self.keep(extent, Part::Block(Block::open(Bytes::copy_from_slice(content))?));
         }
-        self.disk.write(name, 0, bytes).await;
+        self.disk.write(name, vec![(0, bytes)], Urgency::Background).await;
         Ok(())
     }
 

@@ -176,6 +176,7 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::*;
+    use crate::storage::write_behind::Urgency;
     use crate::{Block, Bucket, Layout, Sizes, Sorted, State};
 
     fn id(relation: u64) -> ArrangementId {
@@ -256,12 +257,21 @@ mod tests {
                     5 => partitions = (0..4).filter(|_| rng.random()).collect(),
                     6 => unready = id(rng.random_range(0..8)).relation,
                     7 => max_bytes = rng.random_range(0..100_000),
-                    8 => store.disk.write(ObjectName::new(Generation(9), 0, 0), 0, vec![0; 20_000].into()).await,
+                    8 => {
+                        store
+                            .disk
+                            .write(
+                                ObjectName::new(Generation(9), 0, 0),
+                                vec![(0, vec![0; 20_000].into())],
+                                Urgency::Foreground,
+                            )
+                            .await
+                    }
                     9 => (0..5).for_each(|_| store.sweep(&BTreeSet::new())),
                     10 => {
                         let crowd = ObjectName::new(Generation(9), 1, 0);
                         store.disk.heat([crowd]);
-                        store.disk.write(crowd, 0, vec![0; 190_000].into()).await;
+                        store.disk.write(crowd, vec![(0, vec![0; 190_000].into())], Urgency::Foreground).await;
                     }
                     _ => {}
                 }
