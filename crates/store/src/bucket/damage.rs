@@ -141,7 +141,14 @@ impl Bucket {
     }
 
     /// Reads both copies of a vital object, and mends one that lacks these `extents` from the other. False if both do.
-    pub async fn scrub(&self, object: ObjectName, extents: &[Extent]) -> Result<bool> {
+    ///
+    /// The collector deletes the two one after the other. So it mends only an object that `is_still_needed`, which it asks after reading.
+    pub async fn scrub(
+        &self,
+        object: ObjectName,
+        extents: &[Extent],
+        is_still_needed: impl Future<Output = bool>,
+    ) -> Result<bool> {
         let name = &object.to_string();
         let read = |folder| async move {
             match self.get_file(folder, name).await {
@@ -158,7 +165,7 @@ impl Bucket {
             (first, second) => return first.and(second).map(|_| false),
         };
         // A copy that can't be verified whole may have been garbled on its way here, and is only better than none.
-        if is_whole(&sound, extents[0]) || !self.has_file(folder, name).await? {
+        if (is_whole(&sound, extents[0]) || !self.has_file(folder, name).await?) && is_still_needed.await {
             self.put_back(folder, extents[0], sound).await;
         }
         Ok(true)
@@ -445,6 +452,17 @@ mod tests {
             assert_eq!(bucket.clone().repairing().get_document(second).await, Ok(8));
             sleep(GLITCH).await;
             assert_eq!(bucket.get_file(OBJECTS, &OBJECT.to_string()).await.unwrap() == bytes, is_replica_sound);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_scrub_puts_back_no_copy_that_the_collector_has_deleted() {
+        for is_needed in [false, true] {
+            let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
+            let extent = bucket.put_document(OBJECT, &7).await.unwrap();
+            bucket.delete_file(OBJECTS, &OBJECT.to_string()).await.unwrap();
+            assert_eq!(bucket.scrub(OBJECT, &[extent], async { is_needed }).await, Ok(true));
+            assert_eq!(bucket.has(OBJECT).await, Ok(is_needed));
         }
     }
 
