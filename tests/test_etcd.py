@@ -83,3 +83,21 @@ def test_a_member_that_does_not_answer_is_named(stack, etcd, launch):
     until(is_named, "the leader names it")
     second.drops = lambda *_: False
     until(lambda: not is_named(), "it is back")
+
+
+def test_a_coordinator_is_ready_only_while_it_reaches_etcd(stack, etcd, launch):
+    relay = stack.enter_context(Relay(int(etcd.split(":")[1])))
+    coordinator = launch(workers=1, meta=f"etcd://{relay.address}/cluster").node("coordinator-0")
+
+    def status():
+        try:
+            with urllib.request.urlopen(f"{coordinator.http}/ready", timeout=30) as answer:
+                return answer.status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    until(lambda: status() == 200, "it is ready")
+    relay.drops = lambda *_: True
+    assert status() == 503
+    relay.drops = lambda *_: False
+    until(lambda: status() == 200, "it is ready again")

@@ -73,10 +73,11 @@ pub async fn serve_http(port: Port, gateway: Arc<Gateway>, host: String) -> Infa
     serve(port, Lobby::within(gateway.memory_bytes), routes.with_state(Arc::new(Site { gateway, host }))).await
 }
 
-/// Serves a coordinator's. It is ready as soon as it is up, and sends all other requests to the worker whose HTTP
+/// Serves a coordinator's. It is ready while `check_ready` passes, and sends all other requests to the worker whose HTTP
 /// address `find_worker` gives.
 pub async fn serve_signpost(
     port: Port,
+    check_ready: impl Fn() -> BoxFuture<'static, Result<()>> + Clone + Send + Sync + 'static,
     find_worker: impl Fn() -> BoxFuture<'static, Result<String>> + Clone + Send + Sync + 'static,
 ) -> Infallible {
     let scheme = if port.tls.is_some() { "https" } else { "http" };
@@ -84,7 +85,11 @@ pub async fn serve_signpost(
         let worker = find_worker().await.map_err(refusal)?;
         Ok::<_, Refusal>(Redirect::temporary(&format!("{scheme}://{worker}/{}", uri.path().trim_start_matches('/'))))
     };
-    serve(port, Lobby::within(0), Router::new().route("/ready", get(async || "ready\n")).fallback(redirect)).await
+    let ready = async move || match check_ready().await {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", error.message)),
+    };
+    serve(port, Lobby::within(0), Router::new().route("/ready", get(ready)).fallback(redirect)).await
 }
 
 async fn serve(port: Port, lobby: Lobby, routes: Router) -> Infallible {

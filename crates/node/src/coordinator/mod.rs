@@ -13,6 +13,7 @@ mod standby;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_control::Settings;
@@ -27,6 +28,9 @@ use tokio::time::sleep;
 use crate::Environment;
 use crate::network::{Purpose, unavailable};
 use standby::LOOK_EVERY;
+
+/// How long [`Coordinator::check_ready`] tries to read the log.
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether a coordinator founds a cluster if the store and the log are empty, as they also are beneath a mount.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,6 +143,11 @@ impl Coordinator {
                 Err(error) => return error,
             }
         }
+    }
+
+    /// Fails unless it can read the commit log, without which it can neither lead nor take over.
+    pub async fn check_ready(&self) -> Result<()> {
+        self.environment.log.probe(READY_TIMEOUT).await
     }
 
     /// The addresses of a worker of the last commit that answers now.

@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::{FutureExt, TryFutureExt};
 use seamline_node::{Coordinator, Founding};
 use seamline_sql::{SqlCompiler, bind_again};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::process::{self, Pool};
 use super::{Footing, Identity};
@@ -45,6 +46,13 @@ pub fn run(Options { workers, resume, identity, cadence }: Options) -> Result<()
         Coordinator::new(identity.name, peer_address, settings, bucket, environment, Arc::new(SqlCompiler));
     let coordinator = &*Box::leak(Box::new(coordinator.with_founding(founding).with_binder(bind_again)));
     let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
-    clients.spawn(seamline_gateway::serve_signpost(http, find_worker));
-    Err(peers.block_on(coordinator.run()).into())
+    clients.spawn(seamline_gateway::serve_signpost(http, || coordinator.check_ready().boxed(), find_worker));
+    peers.block_on(async {
+        // SIGTERM ends any other process, but the first of a container gets no signal that it doesn't handle.
+        if std::process::id() == 1 {
+            let mut terminate = signal(SignalKind::terminate())?;
+            tokio::spawn(async move { terminate.recv().await.map(|()| std::process::exit(0)) });
+        }
+        Err(coordinator.run().await.into())
+    })
 }
