@@ -7,7 +7,11 @@ use super::gate::{Charge, Verdict};
 use super::stall::late_members;
 use super::starvation::SEVERELY_STARVED;
 use super::{Leader, Phase};
-use crate::{Action, LinkId};
+use crate::{Action, LinkId, PROMISED_STALENESS};
+
+/// For how long a worker may stop all commits before it goes although the others aren't ready. To wait for their caches gains nothing
+/// then: their epochs need less from the bucket than their prefetching does.
+const MAX_WAIT_FOR_CACHES: Duration = PROMISED_STALENESS;
 
 /// A member that is the cause of long commits.
 struct Finding {
@@ -75,10 +79,12 @@ impl Leader {
             }
         }
         let find = || {
-            (self.slow_uploads.find(now, &live.links))
+            (self.slow_uploads.find(now, &live.links, 1))
                 .or_else(|| self.narrow_links.find(&self.roster.processes(&live.links)))
         };
-        let blocker = live.is_overdue(now).then(find).flatten();
+        // One slow upload may be a straggler. A second shows a narrow path, whose backlog would only grow until a commit is overdue.
+        let find_early = || self.slow_uploads.find(now, &late_members(live.awaited(), now), 2);
+        let blocker = if live.is_overdue(now) { find() } else { live.can_end_unnoticed().then(find_early).flatten() };
         let blocks = blocker.is_some();
         let (worker, why) = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))?;
         Some(Finding { worker, why, is_certain: false, blocks })
@@ -91,13 +97,14 @@ impl Leader {
         };
         let Some(Finding { worker, why, is_certain, blocks }) = self.find_slow(now) else { return };
         let name = self.roster.nodes[&worker].introduction.name.clone();
+        let has_stopped_commits = blocks && self.stall.length(now) >= MAX_WAIT_FOR_CACHES;
         let objection = if !is_certain && self.slowness.must_wait(now, &name) {
             Some("another worker has gone for slowness in the last five minutes, so look for a hot key")
         } else if !self.roster.census().can_spare(worker) {
             Some("a third of the workers are left out or suspect")
         } else if !can_end && !blocks {
             Some("a bulk load or a change of workers is under way")
-        } else if !self.is_ready_to_lose(now, worker) {
+        } else if !has_stopped_commits && !self.is_ready_to_lose(now, worker) {
             if let Phase::Running(live) = &mut self.phase {
                 live.awaits_second_homes = true;
             }

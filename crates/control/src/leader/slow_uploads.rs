@@ -93,11 +93,13 @@ impl SlowUploads {
         }
     }
 
-    /// The one of the `members` whose uploads are slow, and why.
-    pub(crate) fn find(&self, now: Duration, members: &[LinkId]) -> Option<(LinkId, String)> {
+    /// The one of the `members` whose uploads are slow, `min_count` of them at least, and why.
+    pub(crate) fn find(&self, now: Duration, members: &[LinkId], min_count: usize) -> Option<(LinkId, String)> {
         let (worker, _) = self.outrun.iter().find(|(worker, uploads)| {
             let recent = uploads.iter().filter(|(asked_at, age)| now < **asked_at + **age + UPLOADS_COUNT_FOR);
-            members.contains(worker) && recent.map(|(_, age)| *age).sum::<Duration>() >= SLOW_UPLOADS
+            members.contains(worker)
+                && recent.clone().count() >= min_count
+                && recent.map(|(_, age)| *age).sum::<Duration>() >= SLOW_UPLOADS
         })?;
         Some((*worker, "its uploads to the store take far longer than the others' of the same size".into()))
     }

@@ -1,12 +1,12 @@
 //! The one rule for a worker that passes its [probes](super::health), but is so slow that it endangers the views' freshness.
 //!
-//! > A worker is left out only while commits wait for it alone, and only to warm second homes. It goes at once if it is known to be
+//! > A worker is left out only while commits wait for it alone, and only to warm second homes, unless commits have stopped. It goes at once if it is known to be
 //! > slower for the same work. Otherwise it goes once commits have been late for ten seconds, and only one worker in five minutes does.
 //!
 //! [Starvation](super::starvation) shows a slow machine for certain. Times can't always tell one from a worker with costly rows, whose load
 //! would only move to a neighbour. So they count only when the promise is broken already, and their mistakes can't spread. They are
 //! those of whole commits, so no large write is cut short. [Narrow links](super::narrow_links) and [slow uploads](super::slow_uploads),
-//! which may let no epoch end, are judged within one that is overdue. See `journal/slow-workers.md`.
+//! which may let no epoch end, are judged within one. See `journal/slow-workers.md`.
 
 use std::time::Duration;
 
@@ -18,7 +18,8 @@ use crate::message::StoreWait;
 
 /// How long one worker must have made commits late, from the end of the first of them.
 const LATE_FOR: Duration = Duration::from_secs(10);
-/// The fewest late commits that count. One or two may be large writes.
+/// The fewest late commits that it must have been the cause of. One or two may be large writes, or have met a slow request while a
+/// bulk load made all commits late.
 const MIN_LATE_COMMITS: u32 = 3;
 /// A worker is the cause if all others have waited for it for one part in this many of the time.
 const CAUSE_PART: u32 = 3;
@@ -62,6 +63,7 @@ pub(crate) struct Timing {
 /// epochs may be given up.
 struct Spell {
     worker: LinkId,
+    /// How many of them have waited for it alone.
     commit_count: u32,
     /// The gaps of all commits from the first of them to the last, and of those since.
     length: Duration,
@@ -93,20 +95,21 @@ impl Slowness {
         self.awaited = None;
         let Some((worker, excess)) = slowest(&parts) else { return };
         let time = parts.iter().map(|(_, part)| part.time).max().unwrap_or_default();
-        self.awaited = (time >= NOTABLE_WAIT && excess * CAUSE_PART >= time).then_some(worker);
+        let is_alone = excess * CAUSE_PART >= time;
+        self.awaited = (time >= NOTABLE_WAIT && is_alone).then_some(worker);
         self.spell.take_if(|spell| if is_late { spell.worker != worker } else { spell.on_time_for + gap >= LATE_FOR });
         if let Some(spell) = &mut self.spell {
             spell.excess += if spell.worker == worker { excess } else { Duration::ZERO };
             spell.on_time_for += gap;
             if is_late {
                 spell.length += std::mem::take(&mut spell.on_time_for);
-                spell.commit_count += 1;
+                spell.commit_count += u32::from(is_alone);
             }
         }
         self.spell.take_if(|spell| spell.has_lasted() && spell.excess * CAUSE_PART < spell.length);
         if is_late && self.spell.is_none() {
             let [length, on_time_for, excess] = [Duration::ZERO; 3];
-            self.spell = Some(Spell { worker, commit_count: 1, length, on_time_for, excess });
+            self.spell = Some(Spell { worker, commit_count: is_alone.into(), length, on_time_for, excess });
         }
     }
 

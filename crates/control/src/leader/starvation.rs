@@ -4,7 +4,8 @@
 //! > Neither a worker's own work nor a load that all share makes it seem starved.
 //!
 //! Whatever else its process does only adds to the processor time that it gets. A thread that waits for the store or for a peer asks
-//! for none. And a worker is compared with the slowest of the others, so on crowded machines it has to stand out from them all.
+//! for none. And a worker is compared with the slowest of the others, in the same span of time, so on crowded machines it has to stand out
+//! from them all. Speeds scatter there, and the others have no cores to spare for its work, so it must then be severely starved.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,16 +21,15 @@ pub(crate) const SEVERELY_STARVED: f64 = 3.0;
 /// For how long a worker's last reading counts against it. One with nothing to do sends none.
 const READING_HOLDS: Duration = Duration::from_secs(2);
 
-/// When each worker last reported its speed, and its last few.
+/// Each worker's last few speeds, the latest first, and when it reported them.
 #[derive(Default)]
-pub(crate) struct Starvation(BTreeMap<LinkId, (Duration, VecDeque<f64>)>);
+pub(crate) struct Starvation(BTreeMap<LinkId, VecDeque<(Duration, f64)>>);
 
 impl Starvation {
     pub(crate) fn read(&mut self, now: Duration, worker: LinkId, speed: f64) {
-        let (at, speeds) = self.0.entry(worker).or_default();
-        *at = now;
-        speeds.push_front(speed);
-        speeds.truncate(READINGS);
+        let readings = self.0.entry(worker).or_default();
+        readings.push_front((now, speed));
+        readings.truncate(READINGS + 1);
     }
 
     pub(crate) fn remove(&mut self, worker: LinkId) {
@@ -38,13 +38,17 @@ impl Starvation {
 
     /// The one of the `members` that is starved, if any is: by how many times, and what to tell the operator.
     pub(crate) fn find(&self, now: Duration, members: &[LinkId]) -> Option<(LinkId, f64, String)> {
-        // When all slow down at once, some have had no time for as many readings. So each other counts with its latest.
-        let [(_, slowest), (next, _), ..] = self.by_speed(members)[..] else { return None };
-        let (_, speeds) =
-            Some(&self.0[&slowest]).filter(|(at, it)| now < *at + READING_HOLDS && it.len() == READINGS)?;
-        let speed = speeds.iter().copied().fold(0.0, f64::max);
+        let by_speed = self.by_speed(members);
+        let ((_, slowest), others) = by_speed.split_first()?;
+        let readings = Some(&self.0[slowest]).filter(|it| now < it[0].0 + READING_HOLDS && it.len() >= READINGS)?;
+        let speed = readings.iter().take(READINGS).map(|(_, speed)| *speed).fold(0.0, f64::max);
+        // When all slow down at once, some have had no time for as many readings. So each other counts with its latest, unless that
+        // is from before these began: an idle worker has yet to notice.
+        let began = readings.get(READINGS).map_or(Duration::ZERO, |(at, _)| *at);
+        let (next, _) = others.iter().find(|(_, other)| self.0[other][0].0 > began)?;
+        let margin = if next * STARVED < 1.0 { SEVERELY_STARVED } else { STARVED };
         let why = || format!("it is slow: its process gets no processor for {:.0}% of the time", 100.0 * (1.0 - speed));
-        (next >= speed * STARVED).then(|| (slowest, next / speed, why()))
+        (*next >= speed * margin).then(|| (*slowest, next / speed, why()))
     }
 
     /// Whether a worker that is left out, and has this `speed`, would be starved beside most of the `members`.
@@ -55,7 +59,7 @@ impl Starvation {
 
     /// The `members` with their latest speeds, slowest first.
     fn by_speed(&self, members: &[LinkId]) -> Vec<(f64, LinkId)> {
-        let mut all = Vec::from_iter(members.iter().filter_map(|&it| Some((*self.0.get(&it)?.1.front()?, it))));
+        let mut all = Vec::from_iter(members.iter().filter_map(|&it| Some((self.0.get(&it)?.front()?.1, it))));
         all.sort_by(|a, b| a.0.total_cmp(&b.0));
         all
     }

@@ -154,6 +154,33 @@ fn an_overdue_upload_counts_only_if_witnesses_store_as_much_far_sooner() {
 }
 
 #[test]
+fn a_second_slow_upload_has_its_worker_left_out_before_any_commit_is_overdue() {
+    let who_is_out = |uploads, milliseconds| {
+        let (mut story, age) = (of_three(), std::cell::Cell::new(0));
+        for _ in 0..uploads {
+            age.set(0);
+            story.lag_while("c", 1, milliseconds, |story| {
+                age.set(age.get() + 100);
+                if age.get() >= 1_000 && age.get() % 500 == 0 {
+                    story.say("c", ToLeader::OverdueUpload(Duration::from_millis(age.get()), 1 << 20));
+                }
+            });
+        }
+        story.who_is_out()
+    };
+    assert_eq!([who_is_out(1, 3_800), who_is_out(2, 2_300)], ["", "c"]);
+}
+
+#[test]
+fn one_slow_upload_among_commits_that_are_late_anyway_has_nobody_left_out() {
+    let mut story = of_three();
+    for milliseconds in [300, 300, 300, 9_000, 300, 300] {
+        story.stall(UPLOADS).wait(4_000).lag("c", 1, milliseconds);
+    }
+    assert_eq!(starts(story.resume().wait(100)), "");
+}
+
+#[test]
 fn a_slow_link_is_blamed_on_the_end_that_has_no_quick_one() {
     let blamed = |others: &[_]| {
         of_three().hang().transfer(&[&[("a", "c", 800, 2_000)], others].concat()).wait(3_000).who_is_out()
@@ -204,6 +231,33 @@ fn a_worker_at_half_speed_is_left_out_once_its_first_long_commit_is_made_and_unt
 #[test]
 fn a_worker_that_hardly_runs_is_left_out_within_its_epoch() {
     assert_eq!(at_speeds(of_three().hang(), 2_500, [1.0, 1.0, 0.2]).who_is_out(), "c");
+}
+
+#[test]
+fn a_worker_that_stops_all_commits_does_not_wait_for_cold_second_homes() {
+    let mut story = of_three();
+    story.hang();
+    let mut who_is_out_after = |milliseconds| {
+        for _ in 0..milliseconds / 500 {
+            at_speeds(
+                story.say("a", ToLeader::SecondHomeIsCold).say("b", ToLeader::SecondHomeIsCold),
+                500,
+                [1.0, 1.0, 0.2],
+            );
+        }
+        story.who_is_out()
+    };
+    assert_eq!([who_is_out_after(3_000), who_is_out_after(2_500)], ["", "c"]);
+}
+
+#[test]
+fn on_a_crowded_host_a_worker_is_compared_only_with_those_that_work_and_must_be_far_slower() {
+    let who_is_out = |of_all| of_three().lag_while("c", 2, 1_500, |story| speeds(story, of_all)).who_is_out();
+    assert_eq!([[0.5, 0.6, 0.3], [0.5, 0.6, 0.1]].map(who_is_out), ["", "c"]);
+    let mut story = of_three();
+    at_speeds(&mut story, 2_000, [1.0; 3]);
+    story.lag_while("c", 2, 1_500, |story| _ = story.say("c", ToLeader::Speed(0.3)));
+    assert_eq!(story.who_is_out(), "", "the others have been idle since the host got crowded");
 }
 
 #[test]

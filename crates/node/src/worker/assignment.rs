@@ -27,6 +27,7 @@ use super::inbox::Inbox;
 use super::prepared::Prepared;
 use super::producers::Producers;
 use super::reporter::Reporter;
+use super::speed::Speedometer;
 use super::store_waits::StoreWaits;
 use super::{Calls, Shared};
 use crate::network::{Link, Purpose, Sender};
@@ -40,6 +41,7 @@ pub(super) struct WorkerAssignment {
     pub(super) me: WorkerIndex,
     pub(super) leader: Reporter,
     clock: Arc<WorkerClock>,
+    speedometer: Arc<Speedometer>,
     known_catalogs: Arc<KnownCatalogs>,
     pub(super) inbox: Inbox,
     pub(super) prepared: Prepared,
@@ -78,6 +80,7 @@ impl WorkerAssignment {
             me,
             leader,
             clock: worker.clock.clone(),
+            speedometer: worker.speedometer.clone(),
             known_catalogs: worker.snapshots.catalogs.clone(),
             prepared: Prepared::default(),
             producers: Producers::default(),
@@ -192,6 +195,7 @@ impl WorkerAssignment {
                     continue;
                 }
             };
+            let _span = self.speedometer.span();
             last = barrier.epoch;
             self.holds_second_homes.store(barrier.allowance.holds_second_homes, Relaxed);
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {

@@ -98,7 +98,7 @@ struct Shared {
     inflow: inflow::Inflow,
     /// In bytes.
     resend_budget: Arc<Semaphore>,
-    speedometer: speed::Speedometer,
+    speedometer: Arc<speed::Speedometer>,
     /// Told of each commit that the leader announces.
     announced: Notify,
     snapshots: Arc<Snapshots>,
@@ -141,6 +141,7 @@ impl Worker {
             me,
             snapshots: Snapshots::start(&environment, host.clone(), calls.clone()),
             resend_budget: resumption::budget(host.memory_bytes),
+            speedometer: speed::Speedometer::new(host.background.clone(), environment.process_time).into(),
             host,
             clock: Arc::new(WorkerClock::start(environment.clock.clone())),
             environment,
@@ -150,7 +151,6 @@ impl Worker {
             left_out: watch::Sender::new(None),
             assignment_ended_at: Mutex::new(Instant::now()),
             inflow: inflow::Inflow::default(),
-            speedometer: speed::Speedometer::default(),
             announced: Notify::new(),
             lease,
             calls,

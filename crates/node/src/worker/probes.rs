@@ -42,7 +42,8 @@ impl Shared {
         if store.take_has_spilled() {
             leader.post(&ToLeader::Spilled);
         }
-        self.read_speed().into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));
+        let speed = self.speedometer.read(self.left_out.borrow().is_some());
+        speed.into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));
         let received = self.environment.transfers.take();
         if !received.is_empty() {
             leader.post(&ToLeader::Received(received));
