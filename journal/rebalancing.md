@@ -55,7 +55,7 @@ with `--rows 60000000 --copies 6 --rate 50000` passed it after two drains and jo
 **Problem.** To get warm, a worker must fetch all that the owners write to its share, merges included, faster than they write it. As an owner it would have to fetch none of that.
 So a worker that could well carry its share stayed `joining` for ever.
 
-**Chosen.** If it lacks as much as it did 10 s before, or its fetches so clog the path that it fails its probes, it asks the owners for the segments, which they have in their disk caches. The bucket supplies only what those have lost, which is old and doesn't grow.
+**Chosen.** If it lacks as much as it did 10 s before, or its [paced](paced-prefetches.md) fetches bring under 512 KiB a second, it asks the owners for the segments, which they have in their disk caches. The bucket supplies only what those have lost, which is old and doesn't grow.
 It asks once more as its generation opens, for what the last commits have added. Each segment is verified as if it came from the bucket.
 Until it restarts, it follows its second homes in the same way: from the bucket, that had it left out again within seconds of each join.
 

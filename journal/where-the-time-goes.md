@@ -127,4 +127,4 @@ A read adds 3 ms for the log, and 62 if it needs another worker's manifest (282 
 5. **The slowest worker sets each epoch.** The median one works for 218 of 711 ms. A period is about twice an epoch, so that is most of the staleness too.
 6. **Processor time,** once the waiting is gone: [costly views](backfill-costs.md) take twice DuckDB's, with a flat profile.
 
-In both runs the leader logged that a few objects had been "repaired from their other copy". We have not traced why.
+In both runs the leader logged that a few objects had been "repaired from their other copy". That was [a race with the collector](bugs/scrubber-restored-collected-objects.md). The first three are dealt with in [stalled disks](stalled-disks.md) and [slow workers](slow-workers.md#second-corrections), which have not run on many machines.

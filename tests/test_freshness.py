@@ -538,9 +538,8 @@ def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch
     assert cluster.shares().get("worker-2") == 8, cluster.states()
 
 
-@known_issue("a join over a very narrow path to the bucket can make views late", strict=False)
 def test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays(stack, launch):
-    """Behind one segment its probes fail, be that of its share or later of its second homes."""
+    """One whole segment would take that path for longer than a probe may, be it of its share or later of its second homes."""
     bucket = stack.enter_context(Bucket())
     cluster, path = launch(**bucket.flags(), workers=2, barrier_interval="250ms"), stack.enter_context(Relay(bucket.port))
     fill_with_wide_rows(cluster, 20_000)
@@ -551,12 +550,10 @@ def test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays(st
     since = time.monotonic()
     time.sleep(14)
     worst_s = load.worst_s(since)
-    assert cluster.logged("starts from epoch") == generations
-    with shows_bug():
-        assert worst_s < PROMISE_S
+    assert cluster.logged("starts from epoch") == generations and not cluster.logged("is left out")
+    assert worst_s < PROMISE_S
 
 
-@known_issue("a worker with a narrow path to the bucket is left out late", strict=False)
 def test_a_worker_that_is_much_slower_than_the_others_costs_no_freshness(stack, launch):
     bucket = stack.enter_context(Bucket())
     cluster, path = launch(**bucket.flags(), barrier_interval="250ms"), stack.enter_context(Relay(bucket.port))
@@ -566,5 +563,4 @@ def test_a_worker_that_is_much_slower_than_the_others_costs_no_freshness(stack, 
     time.sleep(2)
     path.drops = Bandwidth(200_000, of_requests=True)
     time.sleep(RESUME_S)
-    with shows_bug():
-        load.assert_on_time(time.monotonic(), 3)
+    load.assert_on_time(time.monotonic(), 3)
