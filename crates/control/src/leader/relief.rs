@@ -9,8 +9,8 @@ use super::starvation::SEVERELY_STARVED;
 use super::{Leader, Phase};
 use crate::{Action, LinkId, PROMISED_STALENESS};
 
-/// For how long a worker may stop all commits before it goes although the others aren't ready. To wait for their caches gains nothing
-/// then: their epochs need less from the bucket than their prefetching does.
+/// For how long a worker may stop all commits before it goes although its second homes are cold. To wait for them gains nothing
+/// then: the others' epochs need less from the bucket than their prefetching does.
 const MAX_WAIT_FOR_CACHES: Duration = PROMISED_STALENESS;
 
 /// A member that is the cause of long commits.
@@ -104,7 +104,7 @@ impl Leader {
             Some("a third of the workers are left out or suspect")
         } else if !can_end && !blocks {
             Some("a bulk load or a change of workers is under way")
-        } else if !has_stopped_commits && !self.is_ready_to_lose(now, worker) {
+        } else if !(self.is_ready_to_lose(now, worker) || has_stopped_commits && self.has_recovered(now)) {
             if let Phase::Running(live) = &mut self.phase {
                 live.awaits_second_homes = true;
             }
@@ -126,11 +126,14 @@ impl Leader {
         }
     }
 
+    /// Whether a generation goes on, and has recovered from the last failover.
+    fn has_recovered(&self, now: Duration) -> bool {
+        self.live().is_some_and(|live| live.goes_on() && !live.recovery.is_of_a_failover(now))
+    }
+
     /// Whether the cluster has recovered from its last failover, and those who would gain a `member`'s partitions have them cached.
     fn is_ready_to_lose(&self, now: Duration, member: LinkId) -> bool {
-        let Some(live) = self.live().filter(|live| live.goes_on() && !live.recovery.is_of_a_failover(now)) else {
-            return false;
-        };
+        let Some(live) = self.live().filter(|_| self.has_recovered(now)) else { return false };
         let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| *link != member));
         let before = &live.terms.ownership;
         let after = self.placer.fail_over((&live.terms.names(), before), &self.roster.names(&survivors));

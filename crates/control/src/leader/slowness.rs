@@ -18,8 +18,7 @@ use crate::message::StoreWait;
 
 /// How long one worker must have made commits late, from the end of the first of them.
 const LATE_FOR: Duration = Duration::from_secs(10);
-/// The fewest late commits that it must have been the cause of. One or two may be large writes, or have met a slow request while a
-/// bulk load made all commits late.
+/// The fewest late commits that count. One or two may be large writes.
 const MIN_LATE_COMMITS: u32 = 3;
 /// A worker is the cause if all others have waited for it for one part in this many of the time.
 const CAUSE_PART: u32 = 3;
@@ -63,18 +62,25 @@ pub(crate) struct Timing {
 /// epochs may be given up.
 struct Spell {
     worker: LinkId,
-    /// How many of them have waited for it alone.
     commit_count: u32,
     /// The gaps of all commits from the first of them to the last, and of those since.
     length: Duration,
     on_time_for: Duration,
     /// By how much it has taken longer than the next slowest, in all commits after the first.
     excess: Duration,
+    /// The same in the first commit, and in the worst.
+    first_excess: Duration,
+    worst_excess: Duration,
 }
 
 impl Spell {
     fn has_lasted(&self) -> bool {
         self.length >= LATE_FOR && self.commit_count >= MIN_LATE_COMMITS
+    }
+
+    /// The worst commit doesn't count. While a bulk load makes all commits late, one slow request would otherwise be enough.
+    fn is_its_fault(&self) -> bool {
+        (self.first_excess + self.excess - self.worst_excess) * CAUSE_PART >= self.length
     }
 }
 
@@ -95,21 +101,25 @@ impl Slowness {
         self.awaited = None;
         let Some((worker, excess)) = slowest(&parts) else { return };
         let time = parts.iter().map(|(_, part)| part.time).max().unwrap_or_default();
-        let is_alone = excess * CAUSE_PART >= time;
-        self.awaited = (time >= NOTABLE_WAIT && is_alone).then_some(worker);
+        self.awaited = (time >= NOTABLE_WAIT && excess * CAUSE_PART >= time).then_some(worker);
         self.spell.take_if(|spell| if is_late { spell.worker != worker } else { spell.on_time_for + gap >= LATE_FOR });
         if let Some(spell) = &mut self.spell {
             spell.excess += if spell.worker == worker { excess } else { Duration::ZERO };
             spell.on_time_for += gap;
+            if spell.worker == worker {
+                spell.worst_excess = excess.max(spell.worst_excess);
+            }
             if is_late {
                 spell.length += std::mem::take(&mut spell.on_time_for);
-                spell.commit_count += u32::from(is_alone);
+                spell.commit_count += 1;
             }
         }
-        self.spell.take_if(|spell| spell.has_lasted() && spell.excess * CAUSE_PART < spell.length);
+        self.spell.take_if(|spell| spell.has_lasted() && !spell.is_its_fault());
         if is_late && self.spell.is_none() {
+            let [first_excess, worst_excess] = [excess; 2];
             let [length, on_time_for, excess] = [Duration::ZERO; 3];
-            self.spell = Some(Spell { worker, commit_count: is_alone.into(), length, on_time_for, excess });
+            self.spell =
+                Some(Spell { worker, commit_count: 1, length, on_time_for, excess, first_excess, worst_excess });
         }
     }
 

@@ -247,7 +247,7 @@ fn a_worker_that_stops_all_commits_does_not_wait_for_cold_second_homes() {
         }
         story.who_is_out()
     };
-    assert_eq!([who_is_out_after(3_000), who_is_out_after(2_500)], ["", "c"]);
+    assert_eq!([who_is_out_after(2_000), who_is_out_after(1_500)], ["", "c"]);
 }
 
 #[test]
