@@ -1,6 +1,6 @@
 //! Measures a worker's *speed*: the processor time that its process gets, over the time for which its tasks have the executor's cores.
 //!
-//! Only *spans* of work count, such as epochs. Between those the process still serves its clients, and with that time a worker at
+//! Only epochs count. Between those the process still serves its clients, and with that time a worker at
 //! half speed would seem to have two thirds.
 //!
 //! The leader leaves out a worker that is starved. That one then has no epochs, which would show no speed. So it keeps a core
@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_store::Pool;
+use tokio::time::Instant;
 
 /// The least time on cores that a reading covers: two periods of a quota, as Linux has them by default.
 const MIN_READING: Duration = Duration::from_millis(200);
-/// The speed from which a worker that is left out has recovered.
+/// The speed from which a worker that is left out has recovered, and how many readings in a row must show it. One may fall between pauses.
 const RECOVERED: f64 = 0.75;
+const RECOVERED_READINGS: u32 = 3;
 
 pub(super) struct Speedometer {
     /// The executor's pool for background work.
@@ -33,11 +35,12 @@ struct State {
     /// By how much those have grown within spans since the last reading.
     asked: Duration,
     got: Duration,
-    /// Whether the last reading was low, and no task has been started for the next.
-    wants_exercise: bool,
+    /// How many more readings must be high for it to have recovered, and whether a task is making the next.
+    readings_to_recover: u32,
+    is_exercising: bool,
 }
 
-/// A span of work, for as long as it lives.
+/// The span of an epoch, for as long as it lives.
 pub(super) struct Span(Arc<Speedometer>);
 
 impl Speedometer {
@@ -53,25 +56,31 @@ impl Speedometer {
     /// The speed since the last reading, if there has been enough work to show it.
     pub(super) fn read(self: &Arc<Self>, is_left_out: bool) -> Option<f64> {
         let mut state = self.state.lock();
-        let State { asked, got, wants_exercise, .. } = self.update(&mut state);
+        let State { asked, got, readings_to_recover, is_exercising, .. } = self.update(&mut state);
         let speed = (*asked >= MIN_READING).then(|| got.div_duration_f64(*asked).min(1.0));
         if let Some(speed) = speed {
-            (*asked, *got, *wants_exercise) = (Duration::ZERO, Duration::ZERO, speed < RECOVERED);
+            (*asked, *got) = (Duration::ZERO, Duration::ZERO);
+            *readings_to_recover =
+                if speed < RECOVERED { RECOVERED_READINGS } else { readings_to_recover.saturating_sub(1) };
         }
-        if is_left_out && std::mem::take(wants_exercise) {
+        if is_left_out && *readings_to_recover > 0 && !std::mem::replace(is_exercising, true) {
             drop(state);
             self.pool.spawn(self.clone().exercise());
         }
         speed
     }
 
-    /// Keeps a core busy for one reading.
+    /// Keeps a core busy for one reading. That goes by the wall clock, as the executor doesn't count a pause that falls between two polls.
     async fn exercise(self: Arc<Self>) {
-        let (_span, until) = (self.span(), self.pool.time_of_all_classes() + MIN_READING);
-        while self.pool.time_of_all_classes() < until {
-            std::hint::black_box(self.process_time.map(|read| read()));
+        let Some(process_time) = self.process_time else { return };
+        let (began, got_before) = (Instant::now(), process_time());
+        while began.elapsed() < MIN_READING {
+            std::hint::black_box(process_time());
             tokio::task::yield_now().await;
         }
+        let state = &mut *self.state.lock();
+        (state.asked, state.got, state.is_exercising) =
+            (began.elapsed(), process_time().saturating_sub(got_before), false);
     }
 
     fn update<'a>(&self, state: &'a mut State) -> &'a mut State {
