@@ -93,6 +93,26 @@ In seed 6500000 one worker's uploads took 1.8 s, and epochs that spilled made se
 The comparison with witnesses had never counted one of its uploads. A suspect reports every 500 ms, and its upload had to outlast the witnesses' by 500 ms, so each next report came 10 to 20 ms too early.
 The margin is now 400 ms. That still depends on when reports fall; a worker that reported each slow upload as it ends would not.
 
+## Second corrections
+
+**A worker at half speed came back while it was still slow.** With three workers on a core each, it returned as its probation of 15 s ended, and then stayed for 18 s: views were 21 s stale. There were two causes.
+
+- It read 65% and not 50%, as its process's time between epochs was counted too. That is barely under the two thirds that count as starved. Only epochs count now, and it read 54 to 59%.
+- That alone did not keep it out, as we had guessed it would. The loop that measures a worker which is left out yields all the time, and the executor doesn't count a pause between two polls. One high reading then ended the measuring.
+  The loop now goes by the wall clock, and ends after three high readings.
+
+**A narrow path for uploads.** At 200 kB a second each commit takes longer than the last, so by the time that one had waited for 4 s, views were 8 s stale. Two uploads that witnesses have outrun now suffice once a commit has waited for 1 s.
+The worker then went after 3.8 s in three runs of four, and after 8.6 s in the fourth. A worker whose probe has failed reported no overdue uploads, so that an outage is left to the probes; but its probe had only waited behind those uploads.
+It now goes on reporting if a slow upload has just succeeded.
+
+**A bulk load.** On 24 machines a sound worker went, as commits had "waited for it alone for 5s of 13s". All commits were late by the load, and the 5 s were one request to the store. The worst commit now doesn't count, where the first didn't.
+We first required three commits that had each waited for it alone. But with two in flight, the second of them hides the wait.
+
+**Cold second homes** kept a worker for 52 s while it stopped all commits. Waiting helps only while commits go on, so it ends after 5 s without one. A worker that merely makes commits late still waits for warm caches.
+
+**Crowded hosts.** A worker was compared with the others' latest readings, however old, and an idle worker has none that is new. Only readings from the same span count now. If another worker gets under two thirds too, the suspect must have a third of that.
+Both are tested only in the leader's stories. We have not reproduced the evictions at a load of 200, where the worker may really have had less than its peers.
+
 ## What is still wrong
 
 - **A worker with a slow processor returns to a whole share,** as nothing shows that while it is idle. Each return costs another ten seconds of lateness, until its probation has doubled a few times.

@@ -85,6 +85,11 @@ impl<T: Clone> Watch<T> {
         *count = has_passed.then(|| count.unwrap_or(0));
     }
 
+    /// Whether a request has failed in the last `span`.
+    pub(crate) fn has_failed_within(&self, span: Duration) -> bool {
+        self.0.lock().last_failure.as_ref().is_some_and(|(at, _)| at.elapsed() < span)
+    }
+
     /// How long the oldest request has taken so far, or else zero.
     pub(crate) fn longest(&self) -> Duration {
         self.0.lock().running.values().next().map_or(Duration::ZERO, |(began, _)| began.elapsed())

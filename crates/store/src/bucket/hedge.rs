@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Bucket, PLACEHOLDER, RequestTimes, unavailable};
 use crate::budget::ByteBudget;
+use crate::watch::OVERDUE;
 
 /// A request of up to this many bytes is *small*: it takes a round trip, however narrow the link.
 pub(super) const SMALL_BYTES: u64 = 16 << 10;
@@ -211,6 +212,7 @@ impl Bucket {
         let signs = [&first.progress, &hedge.progress];
         let is_awaited = matches!(self.priority, Priority::Foreground);
         let urgent = (is_awaited && direction == Direction::Upload).then(|| self.urgent_uploads.begin(()));
+        let (began, is_urgent) = (Instant::now(), urgent.is_some());
         let _watched = (self.watch.begin(()), is_awaited.then(|| self.timing.begin()), urgent);
         let answer = tokio::select! {
             biased;
@@ -218,6 +220,9 @@ impl Bucket {
             answer = hedges => answer,
             () = self.time_out(direction, bytes, &signs), if self.unpooled.is_some() => Err(no_answer()),
         };
+        if is_urgent && is_large && answer.is_ok() && began.elapsed() >= OVERDUE {
+            *self.slow_upload_ended_at.lock() = Some(Instant::now());
+        }
         let failure = answer.as_ref().err().filter(|error| !matches!(error, object_store::Error::NotFound { .. }));
         self.watch.ended(bytes, failure.map(|error| unavailable(error).message));
         answer
@@ -229,10 +234,13 @@ impl Bucket {
     }
 
     /// The age of an upload that keeps a commit waiting, and the bytes of all uploads in flight, if its path may be to blame. It isn't
-    /// for a folder, nor while the store refuses requests.
+    /// for a folder, nor while the store refuses requests. But probes also fail by waiting behind the uploads, so they say nothing of a
+    /// path that has lately carried a slow one to its end.
     pub fn overdue_upload(&self) -> Option<(Duration, u64)> {
         let (age, ()) = self.urgent_uploads.overdue()?;
-        let is_refused = self.has_failed_within(age) || self.throttles.0[Direction::Upload as usize].is_on();
+        let is_carrying = self.slow_upload_ended_at.lock().is_some_and(|at| at.elapsed() < age + OVERDUE);
+        let has_failed = if is_carrying { self.watch.has_failed_within(age) } else { self.has_failed_within(age) };
+        let is_refused = has_failed || self.throttles.0[Direction::Upload as usize].is_on();
         let classes = self.traffic[Direction::Upload as usize].classes.iter();
         let bytes = classes.map(|class| class.bytes_in_flight.load(Ordering::Relaxed)).sum();
         (self.folder.is_none() && !is_refused).then_some((age, bytes))
@@ -375,6 +383,20 @@ mod tests {
         let (took, is_ok, attempts) = outcome(&bucket, LARGE_BYTES, |_| 200).await;
         assert!((took, is_ok) == (200, true) && attempts <= 6, "{took} s, {attempts} attempts");
         assert_eq!(outcome(&bucket, LARGE_BYTES, |_| 200).await, (200, true, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_probe_hides_an_overdue_upload_only_if_the_path_carries_none() {
+        for first_takes in [2, 9] {
+            let bucket = bucket();
+            let is_reported = async {
+                sleep(Duration::from_secs(3)).await;
+                bucket.noted(unavailable("it doesn't answer"));
+                bucket.overdue_upload().is_some()
+            };
+            let upload = |seconds| outcome(&bucket, LARGE_BYTES, move |_| seconds);
+            assert_eq!(tokio::join!(upload(first_takes), upload(9), is_reported).2, first_takes == 2);
+        }
     }
 
     /// The last case is what would happen with only one priority.

@@ -117,6 +117,8 @@ pub struct Bucket {
     watch: Arc<Watch>,
     /// The uploads that commits wait for.
     urgent_uploads: Arc<Watch>,
+    /// When one of those last succeeded after it was overdue.
+    slow_upload_ended_at: Arc<Mutex<Option<Instant>>>,
     timing: Arc<Timing>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
@@ -168,6 +170,7 @@ impl Bucket {
             last_failed_read: Arc::default(),
             watch: Arc::default(),
             urgent_uploads: Arc::default(),
+            slow_upload_ended_at: Arc::default(),
             timing: Arc::default(),
             cluster: Arc::default(),
             term: Arc::default(),
