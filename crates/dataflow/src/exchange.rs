@@ -38,6 +38,11 @@ enum Form {
 }
 
 impl Piece {
+    /// One with the rows of a `block`, which are all its `owner`'s.
+    pub fn of_block(owner: WorkerIndex, id: ArrangementId, block: Block) -> Self {
+        Self { owner, id, rows: Form::Block(block) }
+    }
+
     /// A piece with all the rows for each worker that owns a partition.
     pub fn replicate(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> Vec<Self> {
         let (block, partitions) = (Block::pack(rows), 0..ownership.partition_count() as Partition);

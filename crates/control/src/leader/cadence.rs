@@ -28,14 +28,15 @@ use crate::message::Need;
 /// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
 /// one before.
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(4);
-/// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
+/// Data epochs are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills, merges and reads.
 const DATA_EPOCH_SPACING: u32 = 4;
-/// An epoch without a data epoch is owed a rest of this many times its length, before a barrier that is merely asked for.
-/// Among many workers some backfill always wants one, and epochs that came back to back would leave the backfills no time.
+/// An epoch without data that was [asked](Need::Barrier) for is owed a rest of this many times its length, before the next such.
+/// Among many workers some backfill always wants one, and each costs every worker a frame for every other.
 const REST: u32 = 2;
-/// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
-/// a row, and nothing can run until the last of them.
+/// The rest that may be owed before any is taken, as in a token bucket; or what lets [`BARRIERS_IN_A_ROW`] through, if that is more.
 const REST_CREDIT: Duration = Duration::from_millis(250);
+/// The barriers that follow a view's scan at once: they end its first stage, end its second, and let it join.
+const BARRIERS_IN_A_ROW: u32 = 3;
 /// Commits are slow if each takes one part in this many of the time between them.
 const SLOW_COMMIT_PART: u32 = 4;
 
@@ -97,10 +98,17 @@ pub(crate) struct Cadence {
     uploaded_at: VecDeque<Duration>,
     uploads: Stage,
     publication: Stage,
-    /// When all rest that is owed would be over.
+    /// When all rest that is owed would be over, and how much of that needn't be taken yet.
     rested_at: Duration,
-    /// How long the last data epoch took.
+    rest_credit: Duration,
+    /// Whether the last barrier was asked for.
+    was_asked_for: bool,
+    /// How long the last data epoch took, and for how much of that it had an average worker's cores.
     pub(crate) data_epoch_took: Duration,
+    data_epoch_busy: Duration,
+    /// Whether anything needs the time between data epochs, as a build does for its barriers; and whether that was so at the last barrier.
+    pub(crate) needs_gaps: bool,
+    needed_gaps: bool,
     /// The time from the data epoch before the last to the last, and whether that came when it did for its own sake.
     data_epoch_period: Duration,
     was_called_for: bool,
@@ -151,7 +159,12 @@ impl Cadence {
             uploads: Stage::default(),
             publication: Stage::default(),
             data_epoch_took: Duration::ZERO,
+            data_epoch_busy: Duration::ZERO,
+            needs_gaps: true,
+            needed_gaps: true,
             rested_at: now,
+            rest_credit: REST_CREDIT,
+            was_asked_for: false,
             data_epoch_period: Duration::ZERO,
             was_called_for: false,
             was_trial: false,
@@ -252,12 +265,15 @@ impl Cadence {
         if self.is_expedited { until } else { Duration::ZERO }
     }
 
-    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
-    pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
+    /// Notes that all workers have run the last barrier's epoch, which kept an average one's cores `busy` for so long. Returns how long
+    /// that took, and the data epoch if it was one.
+    pub(crate) fn finished(&mut self, now: Duration, busy: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
-        match was_data_epoch {
-            true => self.data_epoch_took = took,
-            false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
+        if was_data_epoch {
+            (self.data_epoch_took, self.data_epoch_busy) = (took, busy);
+        } else if self.was_asked_for {
+            self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST);
+            self.rest_credit = REST_CREDIT.max(took * REST * (BARRIERS_IN_A_ROW - 1));
         }
         self.finished_at = Some(now);
         if let Some(since) = self.uploading_since.back_mut().filter(|_| self.last_commit.epoch == self.last.epoch) {
@@ -265,7 +281,7 @@ impl Cadence {
         }
         let period = self.data_epoch_period;
         if was_data_epoch {
-            let own = if self.was_called_for { period } else { period.max(self.spacing()) };
+            let own = if self.was_called_for { period } else { period.max(self.spacing(self.needed_gaps)) };
             self.slot = if self.was_trial { own.max(self.slot) } else { own };
         }
         (took, was_data_epoch.then_some(DataEpoch { took, period, slot: self.slot }))
@@ -288,7 +304,8 @@ impl Cadence {
         let at_once = (self.is_trial_next || self.wants_reserved).then_some(finished_at);
         let urgent = self.urgent_commit_at().map(|at| at.max(finished_at));
         let called = self.is_asked(Need::DataEpoch).then(|| finished_at.max(self.data_waits_until()));
-        let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
+        let rested =
+            self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(self.rest_credit)));
         let regular = self.regular_commit_at().filter(|_| self.settings.early_commit);
         let regular = self.planned_trial.map(|(at, _)| at).or(regular);
         [at_once, urgent, called, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
@@ -326,6 +343,7 @@ impl Cadence {
         let takes_all = !is_reserved && std::mem::take(&mut self.must_take_in);
         let data_epoch = takes_all || !is_reserved && (is_wanted || is_trial);
 
+        (self.was_asked_for, self.needed_gaps) = (self.is_asked(Need::Barrier), self.needs_gaps);
         if std::mem::take(&mut self.skips_epoch) {
             self.last.epoch = self.next_epoch();
         }
@@ -352,15 +370,19 @@ impl Cadence {
         let left =
             self.settings.freshness.saturating_sub(self.data_epoch_took + self.uploads.took + self.publication.took);
         let has_run = self.last_data_epoch > self.last_commit.epoch;
-        if has_run { left } else { left.max(self.spacing()) }.min(self.settings.fixed_interval())
+        if has_run { left } else { left.max(self.spacing(self.needs_gaps)) }.min(self.settings.fixed_interval())
     }
 
     /// The least time between regular data epochs that are as costly as the last. Much of that cost is fixed, so it is paid seldom.
     /// But a cluster that has the time keeps a period and an epoch within one deadline, and so has another in reserve for a bad moment.
-    fn spacing(&self) -> Duration {
+    ///
+    /// Among many workers an epoch mostly waits for the slowest, and merges and reads have the cores meanwhile. So unless something
+    /// `needs_gaps`, only the time counts for which the cores were busy. An epoch then still has time to take half as long again.
+    fn spacing(&self, needs_gaps: bool) -> Duration {
         let took = self.data_epoch_took;
         let with_reserve = EPOCH_DEADLINE.saturating_sub(took).max(took * 7 / 5);
-        (took * DATA_EPOCH_SPACING).min(with_reserve).min(MAX_PERIOD)
+        let cost = if needs_gaps { took } else { self.data_epoch_busy.min(took) };
+        (cost * DATA_EPOCH_SPACING).max(took * 3 / 2).min(with_reserve).min(MAX_PERIOD)
     }
 
     fn commit_due_at(&self) -> Duration {
@@ -374,8 +396,8 @@ impl Cadence {
 
     /// The earliest that another commit may begin, unless one in flight has to be published first.
     ///
-    /// It doesn't set out to [queue](Self::unqueued_at) behind one in flight, where it would only grow stale. It also follows that one
-    /// by the freshness, so a slow store gets no more commits than a quick one. A generation's first has no data, and doesn't count.
+    /// It doesn't set out to [queue](Self::unqueued_at) behind one in flight, where it would only grow stale. It also follows that one's
+    /// data epoch by the freshness, so a slow store gets no more commits than a quick one. A generation's first has no data, and doesn't count.
     /// Commits that take under a barrier interval go one at a time, as overlapping would gain next to nothing. So do those that take
     /// [`STUCK_AFTER`], or backfills would always be behind one that is stuck.
     fn may_commit_at(&self) -> Option<Duration> {
@@ -390,7 +412,7 @@ impl Cadence {
                 Some(Duration::ZERO)
             }
             _ if self.has_verdict || self.is_expedited || self.last_commit.epoch == self.first => Some(slow_at),
-            _ => Some(self.unqueued_at().max(self.last_commit.at + self.settings.freshness).max(slow_at)),
+            _ => Some(self.unqueued_at().max(self.last_commit.data_epoch_at + self.settings.freshness).max(slow_at)),
         }
     }
 
@@ -441,7 +463,7 @@ mod tests {
             let now = Duration::from_millis(millisecond);
             found = if millisecond == 30_000 { (0, 0, 0) } else { found };
             if finishes_at == Some(millisecond) {
-                cadence.finished(now);
+                cadence.finished(now, Duration::MAX);
                 is_saturated.then(|| cadence.ask(Need::DataEpoch, cadence.next_epoch()));
             }
             found.2 = found.2.max((now - shown_at).as_millis() as u64);
@@ -484,10 +506,10 @@ mod tests {
         let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
         cadence.ask(Need::DataEpoch, cadence.next_epoch());
         cadence.next(at(1500));
-        cadence.finished(at(2000));
+        cadence.finished(at(2000), Duration::MAX);
         assert!(cadence.plan_trial(at(2000), &[Entrant { period: Duration::ZERO }], false));
         assert!(cadence.next(at(2000)).unwrap().data_epoch);
-        let DataEpoch { period, slot, .. } = cadence.finished(at(2450)).1.unwrap();
+        let DataEpoch { period, slot, .. } = cadence.finished(at(2450), Duration::MAX).1.unwrap();
         assert_eq!([period, slot], [500, 1500].map(at));
     }
 
@@ -499,15 +521,15 @@ mod tests {
             for now in [1000, 1500] {
                 cadence.force_commit();
                 assert!(cadence.next(at(now)).unwrap().commit);
-                (now == 1000).then(|| cadence.finished(at(now)));
+                (now == 1000).then(|| cadence.finished(at(now), Duration::MAX));
             }
-            cadence.finished(at(2700));
+            cadence.finished(at(2700), Duration::MAX);
             [Need::DataEpoch, Need::Commit].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
             cadence.expedite_commit();
             let first = (2700..=3500).find_map(|now| {
                 (now == published_at).then(|| (cadence.uploaded(at(now)), cadence.published(at(now))));
                 let barrier = cadence.next(at(now))?;
-                cadence.finished(at(now));
+                cadence.finished(at(now), Duration::MAX);
                 Some((barrier.commit, barrier.data_epoch)).filter(|&it| it != (false, false))
             });
             assert_eq!(first, Some((!data_goes_first, data_goes_first)));
@@ -527,6 +549,54 @@ mod tests {
         assert_eq!(play_with(1000, 100, [1900, 100], false), (16, 16, 4000));
         assert_eq!(play_with(1000, 100, [100, 1900], false), (16, 16, 4000));
         assert_eq!(play_with(1000, 100, [2000, 2000], false).2, 8200);
+    }
+
+    /// One whose first commit is published, with a data epoch that ran from 0 to 700 ms, and kept the cores busy for so long.
+    fn after_a_data_epoch(busy: u64) -> Cadence {
+        let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
+        assert!(cadence.next(at(0)).unwrap().data_epoch);
+        cadence.finished(at(700), at(busy));
+        cadence.uploaded(at(900));
+        cadence.published(at(1000));
+        cadence
+    }
+
+    #[test]
+    fn data_epochs_that_mostly_wait_come_sooner_unless_a_build_needs_the_gaps() {
+        for (busy, needs_gaps, due) in [(200, false, 1050), (300, false, 1200), (700, false, 1550), (200, true, 1550)] {
+            let mut cadence = after_a_data_epoch(busy);
+            cadence.needs_gaps = needs_gaps;
+            assert_eq!(cadence.regular_commit_at(), Some(Duration::from_millis(due)));
+        }
+    }
+
+    #[test]
+    fn a_commit_without_data_does_not_put_off_the_next_data_epoch() {
+        let (mut cadence, at) = (after_a_data_epoch(700), Duration::from_millis);
+        cadence.commit_verdict();
+        assert!(cadence.next(at(1200)).is_some_and(|barrier| barrier.commit && !barrier.data_epoch));
+        cadence.finished(at(1250), Duration::ZERO);
+        assert_eq!(cadence.regular_commit_at(), Some(at(1550)));
+    }
+
+    #[test]
+    fn slow_timed_barriers_delay_none_of_the_three_that_end_a_view_but_a_fourth_rests() {
+        let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
+        for now in (0..=2000).step_by(250) {
+            cadence.next(at(now)).unwrap();
+            cadence.finished(at(now + 100), Duration::ZERO);
+        }
+        // From here on the timer would only get in the way.
+        cadence.next_timed = Duration::MAX;
+        cadence.held = true;
+        let sent = [(); 5].map(|()| {
+            cadence.ask(Need::Barrier, cadence.next_epoch());
+            let now = cadence.deadline().unwrap();
+            cadence.next(now).unwrap();
+            cadence.finished(now + at(100), Duration::ZERO);
+            now
+        });
+        assert_eq!(sent, [2100, 2200, 2300, 2600, 2900].map(at));
     }
 
     #[test]

@@ -509,7 +509,7 @@ impl LiveGeneration {
                 }
             }
             self.definitions.append(&mut definitions);
-            self.uncommitted.catalog_changed = true;
+            (self.uncommitted.catalog_changed, self.cadence.needs_gaps) = (true, true);
             self.ask(Need::Barrier, self.cadence.next_epoch());
             definitions = shadows::sweep(&self.catalog);
             if definitions.is_empty() {
@@ -602,7 +602,8 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let (took, data_epoch) = self.cadence.finished(now);
+        let busy = reports.iter().map(|report| report.processor_time).sum::<Duration>() / reports.len() as u32;
+        let (took, data_epoch) = self.cadence.finished(now, busy);
         if let Some(data_epoch) = &data_epoch {
             // Resent batches may have called for it before a commit was due, but their changes are the stalest.
             if !self.recovery.has_taken_data() {
@@ -620,6 +621,9 @@ impl LiveGeneration {
         }
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
+        // Handovers and recoveries fill caches between data epochs, over the links that those use.
+        let is_warming = self.is_handing_over || self.awaits_second_homes || self.recovery.is_recent(now);
+        self.cadence.needs_gaps = is_warming || !reports[0].builds.is_empty() || !self.definitions.is_empty();
         self.advance_views(now, data_epoch, &reports, builds);
         self.stage_ends.observe(&reports);
         self.end_stages();

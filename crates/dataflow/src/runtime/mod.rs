@@ -2,15 +2,17 @@
 //!
 //! An epoch applies its barrier's definitions, turns its writes into changes, runs those through the flows, and only
 //! then appends everything to the arrangements. So between epochs, all arrangements and all scan positions are of one
-//! moment, and that is when backfills' steps start, flows attach and checkpoints are taken.
+//! moment, and that is when flows attach and checkpoints are taken. Backfills' steps start from that moment until the next appends.
 
 pub mod scans;
 pub mod witness;
 
 pub(crate) mod shipment;
 
+mod background;
 mod bundles;
 mod checkpoint;
+mod combine;
 mod companions;
 mod deferral;
 mod definitions;
@@ -32,7 +34,9 @@ mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
@@ -54,13 +58,13 @@ use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
+use crate::runtime::background::{Background, give_back, lend};
 use crate::runtime::deferral::{Deferrals, Gains};
 use crate::runtime::fusion::Fusions;
 use crate::runtime::hot_state::HotState;
 use crate::runtime::pacing::{Pacing, Timed};
 use crate::runtime::round::{Carried, Delta, Rounds, Stopped};
 use crate::runtime::scheduler::Scheduler;
-use crate::runtime::shipment::poll_background;
 use crate::runtime::topology::Topology;
 use crate::runtime::upkeep::RecentChanges;
 use crate::runtime::view::View;
@@ -142,11 +146,14 @@ impl Dataflow {
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
         let exchange = Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
+        let state =
+            State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background);
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
             graphs: Graphs::default(),
-            state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
+            scheduler: Scheduler::new(host.clone(), caller, others, ownership, start, &state),
+            state,
             start,
             lost_manifest: None,
             searches: Searches::default(),
@@ -163,7 +170,6 @@ impl Dataflow {
             stages: Stages::default(),
             views: BTreeMap::new(),
             failed: None,
-            scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
             has_delivered_layers: false,
             joining_time: Duration::ZERO,
             exchange,
@@ -244,8 +250,7 @@ impl Dataflow {
         self.note_backlogs();
         self.note_awaited_shadows(barrier.allowance.is_overloaded);
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
-        self.scheduler.launch(&mut self.views, &self.state);
-        self.ship(None);
+        self.background().advance();
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
@@ -275,18 +280,28 @@ impl Dataflow {
     /// each epoch; or an error that ends the generation. It is safe to cancel.
     pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
         loop {
-            self.scheduler.launch(&mut self.views, &self.state);
-            self.ship(None);
+            self.background().advance();
             if let views @ [_, ..] = &self.ending_stages()[..] {
                 self.announced.extend(views);
                 return Ok(views.to_vec());
             }
-            tokio::select! {
-                biased;
-                error = self.state.failure() => return Err(error),
-                finished = poll_fn(|context| poll_background(&mut self.scheduler, &mut self.views, context)) => finished?,
-            }
+            poll_fn(|context| {
+                let failure = pin!(self.state.failure()).poll(context);
+                if failure.is_ready() { failure.map(Err) } else { self.background().poll(context) }
+            })
+            .await?;
         }
+    }
+
+    fn background(&mut self) -> Background<'_> {
+        let Self { host, exchange, state, scheduler, views, .. } = self;
+        Background { host, exchange, state, scheduler, views }
+    }
+
+    /// [`Background::poll`], without waiting.
+    fn take_finished(&mut self) -> Result<()> {
+        let _ = self.background().poll(&mut Context::from_waker(Waker::noop()))?;
+        Ok(())
     }
 
     /// What [`Self::idle`] has yet to return. For a view that trails the leader sends a barrier at once, so nothing need follow that.
@@ -362,7 +377,11 @@ impl Dataflow {
             behind: self.views.iter().filter(|(_, view)| view.build.is_some()).map(|(&id, _)| id).collect(),
             barrier,
         };
-        let mut written = writer.apply(writes, outgoing, &mut self.searches, &mut self.rest).await?;
+        let mut lent = lend(&mut self.views, barrier);
+        let background = Background { host, exchange, state, scheduler: &mut self.scheduler, views: &mut lent };
+        let written = background.beside(writer.apply(writes, outgoing, &mut self.searches, &mut self.rest)).await;
+        give_back(&mut self.views, lent);
+        let mut written = written?;
         written.outcomes.truncate(write_count);
         for &table in &written.restarted {
             self.remove(table);
@@ -421,6 +440,7 @@ impl Dataflow {
             }
             delta.insert(rows_of(table), take(&mut changed.held));
         }
+        let mut lent = lend(&mut self.views, barrier);
         let (views, failed) = (&self.views, &mut self.failed);
         if self.topology.follow(views) {
             self.gains.retain(|id, _| views.contains_key(id));
@@ -430,9 +450,12 @@ impl Dataflow {
         let (topology, fusions, hot_state) = (&self.topology, &mut self.fusions, &self.hot_state);
         let mut deferrals = Deferrals::new((host, state), (&self.catalog, barrier), (views, topology), &mut self.gains);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed, topology, fusions, hot_state };
-        let (appends, stopped) = rounds.run(delta, carried, &mut deferrals).await?;
+        let background = Background { host, exchange, state, scheduler: &mut self.scheduler, views: &mut lent };
+        let ran = background.beside(rounds.run(delta, carried, &mut deferrals)).await;
         let moves = deferrals.moves;
-        rebuild::collect_rents(views, &mut budget.rescan_times.lock());
+        give_back(&mut self.views, lent);
+        let (appends, stopped) = ran?;
+        rebuild::collect_rents(&self.views, &mut budget.rescan_times.lock());
         let rows = |id| (!self.indexer.is_awaited(id)).then(|| state.trace(id).stored_rows());
         self.slow_rescans.charge_rent(&budget.rescan_times.lock(), row_count, rows);
         let view_times = budget.view_times();

@@ -89,7 +89,7 @@ impl OutputQueues {
         }
     }
 
-    /// The views whose output is to be shipped now: at the start of the epoch of this `barrier`, or with none between two epochs,
+    /// The views whose output is to be shipped now: at the start of the epoch of this `barrier`, or with none at any other time,
     /// when only storing can begin. `is_running` tells whether a view has a step under way, or with none whether any has.
     pub fn due(
         &self,

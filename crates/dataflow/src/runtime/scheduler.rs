@@ -18,8 +18,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
@@ -68,6 +70,8 @@ pub(crate) struct Scheduler {
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
+    /// See [`State::absorptions`].
+    absorptions: Mutex<BoxStream<'static, ()>>,
 }
 
 struct Running {
@@ -106,6 +110,7 @@ impl Scheduler {
         others: Vec<Scanner>,
         ownership: Arc<Ownership>,
         start: Epoch,
+        state: &State,
     ) -> Self {
         Self {
             host,
@@ -119,6 +124,7 @@ impl Scheduler {
             resting: Vec::new(),
             next_ticket: 0,
             turn: RelationId::UNIT,
+            absorptions: Mutex::new(state.absorptions()),
         }
     }
 
@@ -132,7 +138,7 @@ impl Scheduler {
         state.set_unfinished(unfinished(views).collect());
     }
 
-    /// Starts as many steps as it may, between two epochs.
+    /// Starts as many steps as it may. The `state` must be as the last epoch has left it.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
@@ -270,9 +276,17 @@ impl Scheduler {
             .then_some((awaited, build.step_time))
     }
 
-    /// Hands finished steps to their backfills. It is ready if there were any.
+    /// Hands finished steps to their backfills. It is ready if there were any, or if what a view has received may no longer hold it up.
     pub fn poll(&mut self, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
+        let may_be_absorbing = |view: &View| {
+            view.build.as_ref().is_some_and(|it| it.is_absorbing || !it.was_done && view.is_new() && view.is_built())
+        };
         let mut outcome = Poll::Pending;
+        if views.values().any(may_be_absorbing)
+            && self.absorptions.get_mut().poll_next_unpin(context) == Poll::Ready(Some(()))
+        {
+            outcome = Poll::Ready(Ok(()));
+        }
         for mut running in std::mem::take(&mut self.running) {
             let Poll::Ready(stepped) = running.result.poll_unpin(context) else {
                 self.running.push(running);
@@ -326,7 +340,7 @@ impl Scheduler {
         view.has_stepped_through(state, due) && !view.must_absorb(id, state, &self.lags)
     }
 
-    /// Twice as many as threads, as none is started during an epoch.
+    /// Twice as many as threads, as some wait for the disk.
     fn max_own_steps(&self) -> usize {
         (2 * self.host.threads).min(self.steps_that_fit())
     }

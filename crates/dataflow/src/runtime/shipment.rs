@@ -11,36 +11,35 @@
 //! sender waits for a receiver, and no epoch or commit for a backfill's bytes.
 //!
 //! Rows that are too few to be worth storing travel in the frames themselves, up to [`Tuning::frame_bytes`] for each pair of
-//! workers and epoch, or more once the scan has ended. So a small view, or a catch-up, waits for no upload.
+//! workers and epoch, or more once the scan has ended. So do rows whose [sum](super::combine) is that small. A small view, a catch-up, or an
+//! aggregate of 200,000 groups then waits for no upload.
 //!
 //! Until output is shipped it waits in the [`OutputQueues`], which are all the flow control between steps and the bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{Barrier, Epoch, RelationId, Result, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Bulk, Class, DeliveredLayer, Layout, RunWriter, State};
+use seamline_store::{ArrangementId, Block, Bulk, Class, DeliveredLayer, Layout, RunWriter, State, Trace};
 
 use super::Dataflow;
+use super::background::Background;
+use super::combine::{Share, combine, widest};
 use super::output_queues::OutputQueues;
-use super::scheduler::Scheduler;
-use super::view::{Build, Layers, Shipment, View};
+use super::view::{Build, Packed, Shipment, View};
 use crate::exchange::{Arrived, Delivery, Piece};
 use crate::host::budget::EpochBudget;
 use crate::host::run_on;
 use crate::pointers::Pointers;
-use crate::{Host, Tuning, shard};
-
-type Views = BTreeMap<RelationId, View>;
+use crate::{Host, Tuning};
 
 /// The task that adds up the rows which have come for one arrangement.
 type Merging = BoxFuture<'static, Result<(ArrangementId, Vec<Block>)>>;
 
-/// One receiver's rows of one arrangement, which are to become a layer.
-struct Share {
+/// One receiver's rows of one arrangement, which are too many for the frames as they are.
+struct Bulky {
     receiver: WorkerIndex,
     id: ArrangementId,
     layout: Arc<Layout>,
@@ -55,34 +54,11 @@ pub(super) struct Delivered {
     layers: BTreeMap<ArrangementId, Vec<DeliveredLayer>>,
 }
 
-/// Takes the results of the steps that have finished, and of the shipments that have been stored. It is ready if there were any.
-pub(super) fn poll_background(scheduler: &mut Scheduler, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
-    let mut outcome = scheduler.poll(views, context)?.map(Ok);
-    for (id, view) in views {
-        for shipment in view.build.iter_mut().flat_map(|build| &mut build.shipments) {
-            if let Some((_, task)) = &mut shipment.storing
-                && let Poll::Ready(layers) = task.poll_unpin(context)
-            {
-                shipment.storing = None;
-                shipment.stored = layers?.get(id).cloned().unwrap_or_default();
-                outcome = Poll::Ready(Ok(()));
-            }
-        }
-    }
-    outcome
-}
-
-impl Dataflow {
-    /// [`poll_background`], without waiting.
-    pub(super) fn take_finished(&mut self) -> Result<()> {
-        let _ = poll_background(&mut self.scheduler, &mut self.views, &mut Context::from_waker(Waker::noop()))?;
-        Ok(())
-    }
-
-    /// Ships the output that is due, at the start of the epoch of this `barrier`, or with none between two epochs.
-    pub(super) fn ship(&mut self, barrier: Option<&Barrier>) {
-        let queues = OutputQueues::of(&self.views, self.host.tuning, self.exchange.workers);
-        let due = queues.due(&self.views, &self.scheduler.lags, barrier, |view| self.scheduler.is_running(view));
+impl Background<'_> {
+    /// Ships the output that is due, at the start of the epoch of this `barrier`, or with none at any other time.
+    pub fn ship(&mut self, barrier: Option<&Barrier>) {
+        let queues = OutputQueues::of(self.views, self.host.tuning, self.exchange.workers);
+        let due = queues.due(self.views, &self.scheduler.lags, barrier, |view| self.scheduler.is_running(view));
         if due.is_empty() {
             return;
         }
@@ -92,10 +68,10 @@ impl Dataflow {
         for id in due {
             let view = self.views.get_mut(&id).expect("a view with output");
             let spare_time = match view.overrun() {
-                Some(_) => EpochBudget::for_rejoining(&self.host),
-                None => EpochBudget::for_joining(&self.host) / unfinished_count,
+                Some(_) => EpochBudget::for_rejoining(self.host),
+                None => EpochBudget::for_joining(self.host) / unfinished_count,
             };
-            let (reached, pieces) = view.take_output(&self.state, lags, spare_time);
+            let (reached, pieces) = view.take_output(self.state, lags, spare_time);
             let (shares, pieces) =
                 if queues.is_large(id) { worth_storing(view, pieces, &tuning) } else { (Vec::new(), pieces) };
             let shipment = Shipment { made_after: lags.sealed(), reached, pieces, storing: None, stored: Vec::new() };
@@ -111,19 +87,25 @@ impl Dataflow {
     }
 
     /// Starts the task that stores the `shares` of some views' latest shipments.
-    fn start_storing(&mut self, shares: Vec<Share>) {
+    fn start_storing(&mut self, shares: Vec<Bulky>) {
         let mut view_bytes = BTreeMap::<_, u64>::new();
         shares.iter().for_each(|share| *view_bytes.entry(share.id.relation).or_default() += share.bytes);
         // It goes ahead of all steps, whose work counts only once it is stored.
         let host = Host { background: self.host.background.for_class(Class::CatchUps), ..self.host.in_background() };
         let (pool, writer, me) = (host.background.clone(), self.state.run_writer(), self.exchange.me);
-        let task = run_on(pool, async move { store(&host, &writer, me, shares).await.map(Arc::new) }).shared();
+        // The frames have room for one shipment beside those that were small as they came.
+        let is_alone = self.views.values().flat_map(|view| &view.build).flat_map(|build| &build.shipments).count() == 1;
+        let frame_bytes = is_alone.then(|| host.tuning.frame_bytes(self.exchange.workers));
+        let task =
+            run_on(pool, async move { pack(&host, &writer, me, shares, frame_bytes).await.map(Arc::new) }).shared();
         for (id, bytes) in view_bytes {
             let latest = self.views.get_mut(&id).and_then(|view| view.build.as_mut()?.shipments.back_mut());
             latest.expect("just shipped").storing = Some((bytes, task.clone()));
         }
     }
+}
 
+impl Dataflow {
     /// Delivers the shipments that are ready, as far as the frames have room, at the start of an epoch. Returns what to send each
     /// worker. Each view's go in order, as their positions follow from each other; and the oldest always goes.
     pub(super) fn deliver(&mut self, barrier: &Barrier) -> Result<Vec<Vec<Delivery>>> {
@@ -131,7 +113,7 @@ impl Dataflow {
         // A view that joins may yet be stopped in this epoch, and must then be as it was. Its last step makes up for them.
         let joining = self.views.values_mut().flat_map(|view| &mut view.build).filter(|build| build.is_joining);
         joining.for_each(Build::abandon_steps);
-        self.ship(Some(barrier));
+        self.background().ship(Some(barrier));
 
         let (workers, tuning) = (self.exchange.workers, self.host.tuning);
         let (mut outgoing, mut sent_bytes) = (Vec::from_iter((0..workers).map(|_| Vec::new())), vec![0; workers]);
@@ -202,7 +184,7 @@ fn layout_of(view: &View, id: ArrangementId) -> Arc<Layout> {
     view.graph.layouts[id.index as usize].clone()
 }
 
-fn bytes_of(shares: &[Share]) -> u64 {
+fn bytes_of(shares: &[Bulky]) -> u64 {
     shares.iter().map(|share| share.bytes).sum()
 }
 
@@ -212,7 +194,7 @@ fn min_object_bytes(tuning: &Tuning) -> u64 {
 }
 
 /// Parts a view's `pieces` into the shares that are worth a layer, by receiver, and the rest.
-fn worth_storing(view: &View, pieces: Vec<Piece>, tuning: &Tuning) -> (Vec<Share>, Vec<Piece>) {
+fn worth_storing(view: &View, pieces: Vec<Piece>, tuning: &Tuning) -> (Vec<Bulky>, Vec<Piece>) {
     let (mut grouped, mut shares, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
     pieces.into_iter().for_each(|piece| grouped.entry((piece.owner, piece.id)).or_default().push(piece));
     for ((receiver, id), pieces) in grouped {
@@ -222,16 +204,48 @@ fn worth_storing(view: &View, pieces: Vec<Piece>, tuning: &Tuning) -> (Vec<Share
             continue;
         }
         pieces.into_iter().for_each(|piece| rows.add(piece));
-        shares.push(Share { receiver, id, layout: layout_of(view, id), rows, bytes });
+        shares.push(Bulky { receiver, id, layout: layout_of(view, id), rows, bytes });
     }
     (shares, rest)
 }
 
+/// Makes the rows fit for delivery. They stay in memory if their sum has `frame_bytes` at most for each receiver, and else are stored.
+async fn pack(
+    host: &Host,
+    writer: &RunWriter,
+    me: WorkerIndex,
+    rows: Vec<Bulky>,
+    frame_bytes: Option<u64>,
+) -> Result<BTreeMap<RelationId, Packed>> {
+    let share =
+        |Bulky { receiver, id, layout, rows, .. }| Share { receiver, id, blocks: rows.into_blocks(&layout, 0), layout };
+    let (mut shares, mut packed) = (Vec::from_iter(rows.into_iter().map(share)), BTreeMap::<_, Packed>::new());
+    if let Some(max_bytes) = frame_bytes {
+        shares = combine(host, shares, max_bytes).await?;
+        if widest(&shares, Share::bytes) <= max_bytes {
+            for Share { receiver, id, blocks, .. } in shares {
+                packed.entry(id.relation).or_default().blocks.extend(blocks.into_iter().map(|it| (receiver, id, it)));
+            }
+            tracing::debug!("combined a shipment");
+            return Ok(packed);
+        }
+    }
+    for ((receiver, id), layer) in store(host, writer, me, shares).await? {
+        packed.entry(id.relation).or_default().layers.extend((!layer.is_blank()).then_some((receiver, id, layer)));
+    }
+    Ok(packed)
+}
+
 /// Stores each share as a layer. Those of other receivers than `me` share objects, which stay out of this worker's caches.
-async fn store(host: &Host, writer: &RunWriter, me: WorkerIndex, mut shares: Vec<Share>) -> Result<Layers> {
+async fn store(
+    host: &Host,
+    writer: &RunWriter,
+    me: WorkerIndex,
+    mut shares: Vec<Share>,
+) -> Result<Vec<((WorkerIndex, ArrangementId), Trace)>> {
     // A receiver then fetches its part of an object in one request.
     shares.sort_by_key(|share| share.receiver);
-    let (all_bytes, began) = (bytes_of(&shares), tokio::time::Instant::now());
+    let (all_bytes, began) = (shares.iter().map(Share::bytes).sum::<u64>(), tokio::time::Instant::now());
     let writer_bytes = (all_bytes / host.threads as u64).max(min_object_bytes(&host.tuning));
     let (own, others): (Vec<_>, Vec<_>) = shares.into_iter().partition(|share| share.receiver == me);
     let (mut groups, mut bytes) = (vec![(writer.clone(), own)], writer_bytes);
@@ -240,27 +254,20 @@ async fn store(host: &Host, writer: &RunWriter, me: WorkerIndex, mut shares: Vec
             groups.push((writer.clone().for_others(), Vec::new()));
             bytes = 0;
         }
-        bytes += share.bytes;
+        bytes += share.bytes();
         groups.last_mut().expect("one was added").1.push(share);
     }
     let write = |(writer, shares): (RunWriter, Vec<Share>)| {
         run_on(&host.background, async move {
             let places = Vec::from_iter(shares.iter().map(|share| (share.receiver, share.id)));
-            let sums = shares.into_iter().map(|Share { layout, rows, bytes, .. }| {
-                let blocks = rows.into_blocks(&layout, 0);
-                let sizes = blocks.iter().flat_map(Block::partitions).map(|(partition, rows)| (partition, rows.len()));
-                let shards = shard::ranges(sizes, ((bytes + writer_bytes / 2) / writer_bytes).max(1) as usize);
-                Bulk { layout, blocks, shards }
+            let sums = shares.into_iter().map(|share| {
+                let shards = share.shards((share.bytes() + writer_bytes / 2) / writer_bytes);
+                Bulk { layout: share.layout, blocks: share.blocks, shards }
             });
             Ok(places.into_iter().zip(writer.write(sums.collect()).await?))
         })
     };
-    let mut layers = Layers::new();
-    for ((receiver, id), layer) in
-        try_join_all(Vec::from_iter(groups.into_iter().map(write))).await?.into_iter().flatten()
-    {
-        layers.entry(id.relation).or_default().extend((!layer.is_blank()).then_some((receiver, id, layer)));
-    }
+    let layers = try_join_all(Vec::from_iter(groups.into_iter().map(write))).await?.into_iter().flatten().collect();
     tracing::debug!(bytes = all_bytes, took = ?began.elapsed(), "stored a shipment");
     Ok(layers)
 }

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId, Result, WorkerIndex};
-use seamline_store::{ArrangementId, State, Trace};
+use seamline_store::{ArrangementId, Block, State, Trace};
 
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
@@ -92,11 +92,17 @@ pub(crate) struct Pass {
     pub time: Duration,
 }
 
-/// The task that stores shipments.
-type Storing = Shared<BoxFuture<'static, Result<Arc<Layers>>>>;
+/// The task that stores shipments, with what it makes of each view's.
+type Storing = Shared<BoxFuture<'static, Result<Arc<BTreeMap<RelationId, Packed>>>>>;
 
-/// Layers in the bucket by their views, each with its receiver.
-pub(crate) type Layers = BTreeMap<RelationId, Vec<(WorkerIndex, ArrangementId, Trace)>>;
+/// A shipment's rows as they are to be delivered, each part with its receiver.
+#[derive(Default)]
+pub(crate) struct Packed {
+    /// Those in the bucket.
+    pub layers: Vec<(WorkerIndex, ArrangementId, Trace)>,
+    /// Those that were [combined](super::combine) instead.
+    pub blocks: Vec<(WorkerIndex, ArrangementId, Block)>,
+}
 
 /// Some steps' output, [on its way](super::shipment) to its owners.
 pub(crate) struct Shipment {
@@ -114,6 +120,14 @@ impl Shipment {
     /// Whether it can't be delivered yet.
     pub fn is_storing(&self) -> bool {
         self.storing.is_some()
+    }
+
+    /// Takes what its task has made of its rows, unless they added up to nothing.
+    pub fn finish_storing(&mut self, packed: Option<&Packed>) {
+        self.storing = None;
+        let Some(Packed { layers, blocks }) = packed else { return };
+        self.stored.clone_from(layers);
+        self.pieces.extend(blocks.iter().map(|(owner, id, block)| Piece::of_block(*owner, *id, block.clone())));
     }
 
     /// The bytes of its rows that are in memory.
@@ -136,6 +150,11 @@ pub(crate) struct Reached {
 impl Build {
     pub fn new(stage: u32, limiter: RateLimiter, placement: Placement) -> Self {
         Self { stage, limiter, placement, ..Self::default() }
+    }
+
+    /// One with all that an epoch's rounds ask of it.
+    pub fn stand_in(&self) -> Self {
+        Self { overrun: self.overrun, ..Self::default() }
     }
 
     /// Counts the output of a shipment as emitted.

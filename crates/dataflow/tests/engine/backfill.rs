@@ -371,3 +371,92 @@ fn views_that_share_scans_from_different_positions_ends_and_epochs_each_see_ever
         cluster.finish_backfills().await;
     });
 }
+
+/// Such a cluster whose steps have three rows, and whose workers do nothing but run epochs that wait for their frames.
+async fn always_in_an_epoch(seed: u64) -> (Cluster, RelationId) {
+    let (mut cluster, table) = loaded(seed, 2, 4).await;
+    (cluster.tuning.step_rows, cluster.tuning.sizes.flush_bytes, cluster.never_idles) = (3, 1 << 20, true);
+    cluster.restart(2).await;
+    cluster.network.is_slow.store(true, Ordering::Relaxed);
+    (cluster, table)
+}
+
+#[test]
+fn steps_go_on_while_an_epoch_waits_for_its_peers() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = always_in_an_epoch(seed).await;
+        let view = cluster.create_view(totals(table), None, Placement::Owner);
+        // One epoch attaches the view, the scan runs during the next, and the third delivers its output.
+        for round in 0..3 {
+            write(&mut cluster, table, 50 * round..50 * round + 30, Some(round));
+            cluster.epoch().await;
+        }
+        assert!(cluster.scans.iter().all(|scan| scan.done), "{} rows are scanned", cluster.rows_scanned[&view]);
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn no_step_starts_in_an_epoch_that_has_already_truncated_its_input() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = always_in_an_epoch(seed).await;
+        // The first steps then end during the epoch, and not before it.
+        cluster.slow_reads(Duration::from_millis(1));
+        cluster.create_view(totals(table), None, Placement::Owner);
+        cluster.epoch().await;
+        cluster.define(Definition::Truncate(table));
+        cluster.tables.insert(table, Default::default());
+        write(&mut cluster, table, 0..20, Some(5));
+        cluster.epoch().await;
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn an_aggregate_whose_steps_meet_the_same_groups_waits_for_no_upload() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(2, &[0]);
+        cluster.put(table, (0..4_000).map(|key| (vec![Some(key), Some(key % 40)], false)).collect());
+        cluster.commit().await;
+        // The frames take 2 KiB, and each of 20 steps puts out nearly all groups.
+        (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows) = (64 << 10, 50);
+        (cluster.tuning.batch_bytes, cluster.never_idles) = (1 << 20, true);
+        cluster.restart(2).await;
+        cluster.network.is_slow.store(true, Ordering::Relaxed);
+        cluster.slow_writes(Duration::from_secs(3_600));
+
+        let input = Box::new(Plan::Scan { relation: table, columns: vec![1] });
+        let plan =
+            Plan::Aggregate { input, keys: vec![0], aggregates: vec![Aggregate::CountRows], has_small_groups: false };
+        let view = cluster.create_view(plan, None, Placement::Owner);
+        for _ in 0..8 {
+            cluster.epoch().await;
+        }
+        assert!(cluster.catalog.get(view).unwrap().is_ready());
+        cluster.slow_writes(Duration::ZERO);
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_worker_says_without_a_barrier_that_it_has_merged_what_a_view_waits_for() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 8, 64).await;
+        let table = cluster.create_table(2, &[0]);
+        cluster.put(table, (0..2_000).map(|key| (vec![Some(key), Some(-key)], false)).collect());
+        cluster.commit().await;
+        (cluster.tuning.sizes.flush_bytes, cluster.tuning.sizes.wide_fan_in, cluster.never_idles) = (1_000, 2, true);
+        cluster.restart(8).await;
+        cluster.network.is_slow.store(true, Ordering::Relaxed);
+        let view = cluster.create_view(Plan::Scan { relation: table, columns: vec![1, 0] }, None, Placement::Owner);
+        cluster.epoch().await;
+        while cluster.scans.iter().any(|scan| !scan.done) {
+            cluster.epoch().await;
+        }
+        assert!(!cluster.catalog.get(view).unwrap().is_ready(), "the layers have only just come");
+        let idle = cluster.workers.iter_mut().map(|worker| timeout(Duration::from_secs(60), worker.idle()));
+        assert!(futures::future::join_all(idle).await.contains(&Ok(Ok(vec![view]))));
+        cluster.finish_backfills().await;
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::DataType;
@@ -65,6 +65,8 @@ pub struct Cluster {
     pub truncations: Vec<index::Truncation>,
     /// Whether a stage may begin at any moment of the one before.
     pub cuts_stages_short: bool,
+    /// Whether each barrier comes at once.
+    pub never_idles: bool,
     /// The views that a worker has found to have outgrown their plans.
     pub outgrown: Vec<RelationId>,
     /// The views that the next barrier sheds.
@@ -123,6 +125,7 @@ impl Cluster {
             shed: Vec::new(),
             truncations: Vec::new(),
             cuts_stages_short: false,
+            never_idles: false,
             history: BTreeMap::new(),
             writes: Vec::new(),
             uploading: None,
@@ -462,7 +465,7 @@ impl Cluster {
         self.advance_views(sealed.iter().flat_map(|sealed| &sealed.report.builds).collect());
 
         // Sometimes the next barrier comes at once, while steps are still running.
-        if self.rng.random() {
+        if self.rng.random() && !self.never_idles {
             let idle = self.workers.iter_mut().map(|worker| tokio::time::timeout(BARRIER_INTERVAL, worker.idle()));
             join_all(idle).await.into_iter().flatten().for_each(|views| _ = views.unwrap());
         }
@@ -536,6 +539,9 @@ impl Link {
 impl Peers for Link {
     async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
         self.to.iter().zip(frames).for_each(|(to, frame)| to.send(over_the_wire(frame)).unwrap());
+        if self.network.is_slow.load(Ordering::Relaxed) {
+            tokio::time::sleep(BARRIER_INTERVAL).await;
+        }
         let frames = join_all(self.from.lock().await.iter_mut().map(|from| from.recv())).await;
         let bytes = postcard::to_stdvec(&frames).unwrap().len() as u64;
         self.network.most_received.fetch_max(bytes, Ordering::Relaxed);
@@ -550,6 +556,8 @@ pub struct Network {
     pub calls: AtomicU64,
     /// The most bytes that any worker has been sent in one round.
     pub most_received: AtomicU64,
+    /// Whether each round takes a barrier interval.
+    pub is_slow: AtomicBool,
 }
 
 fn address_of(worker: usize) -> PeerAddress {

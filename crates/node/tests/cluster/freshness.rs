@@ -22,7 +22,7 @@ use crate::rig::{Rig, TABLE, batch, rows_at, rows_of};
 
 const PROMISE: Duration = Duration::from_secs(5);
 const BETWEEN_BATCHES: Duration = Duration::from_millis(100);
-const ROWS_PER_WORKER: u32 = 5;
+pub const ROWS_PER_WORKER: u32 = 5;
 /// What a hot key adds to its owner's work, as measured in `journal/day-on-120.md`.
 const HOT_KEY_PERCENT: u32 = 170;
 
@@ -33,18 +33,18 @@ thread_local! {
 }
 
 /// The processor time of a worker that takes so many percent of the usual. A view's millisecond for a row is 1% of a core.
-fn time<const PERCENT: u32>() -> Duration {
+pub fn time<const PERCENT: u32>() -> Duration {
     SPENT.set(SPENT.get() + PROCESSOR_TIME.take() * PERCENT / (100 * ROWS_PER_WORKER));
     SPENT.get()
 }
 
 /// The age of the oldest batch that no commit has.
-fn staleness() -> Duration {
+pub fn staleness() -> Duration {
     ACKNOWLEDGED.get().map_or(Duration::ZERO, |(offset, began)| (began + BETWEEN_BATCHES * (offset + 1)).elapsed())
 }
 
 /// Sends batches of so many `rows`. After a recovery it resends those that were not acknowledged.
-async fn produce(worker: Worker, rows: u32) {
+pub async fn produce(worker: Worker, rows: u32) {
     let began = Instant::now();
     ACKNOWLEDGED.set(Some((0, began)));
     loop {

@@ -3,6 +3,7 @@
 mod delays;
 mod freshness;
 mod load;
+mod readiness;
 mod rig;
 mod scanners;
 mod slow_workers;

@@ -114,12 +114,22 @@ impl Rig {
     }
 
     pub fn worker_with_costs(&self, name: &'static str, processor_time: Clock, process_time: Option<Clock>) -> Worker {
+        self.worker_with_tuning(name, processor_time, process_time, Tuning::default())
+    }
+
+    pub fn worker_with_tuning(
+        &self,
+        name: &'static str,
+        processor_time: Clock,
+        process_time: Option<Clock>,
+        tuning: Tuning,
+    ) -> Worker {
         let environment = Environment { process_time, ..self.environment(name) };
         let executor = Executor::simulated(processor_time);
         let [foreground, storing, background] =
             [Class::Epochs, Class::Flushes, Class::Backfills].map(|it| executor.pool(it));
         // Nothing preempts a poll here, so it has to be short.
-        let tuning = Tuning { batch_rows: 256, ..Tuning::default() };
+        let tuning = Tuning { batch_rows: tuning.batch_rows.min(256), ..tuning };
         let host = Host { foreground, storing, background, processor_time, tuning, ..self.host() };
         Worker::start(name.into(), addresses(name, &environment), host, environment)
     }

@@ -15,8 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::{Epoch, RelationId, Result};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::{Runs, State, ids_of};
 use crate::trace::run::{Layer, Merge, Run};
@@ -116,6 +118,12 @@ impl State {
             }));
         }
         self.ingest(id, epoch, all);
+    }
+
+    /// An item whenever [`Self::has_absorbed`] may have become true. Several that nobody has taken count as one.
+    pub fn absorptions(&self) -> BoxStream<'static, ()> {
+        let next = async |mut stored: watch::Receiver<()>| stored.changed().await.ok().map(|()| ((), stored));
+        stream::unfold(self.shared.stored.subscribe(), next).fuse().boxed()
     }
 
     /// Whether what a view has received is quick to read: its scans' layers are few, and all that flows read of the epochs
