@@ -602,7 +602,7 @@ impl LiveGeneration {
         let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.finish_prepared(&reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let busy = reports.iter().map(|report| report.processor_time).sum::<Duration>() / reports.len() as u32;
+        let busy = reports.iter().map(|report| report.processor_time / reports.len() as u32).sum();
         let (took, data_epoch) = self.cadence.finished(now, busy);
         if let Some(data_epoch) = &data_epoch {
             // Resent batches may have called for it before a commit was due, but their changes are the stalest.

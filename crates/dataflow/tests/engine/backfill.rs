@@ -447,13 +447,14 @@ fn a_worker_says_without_a_barrier_that_it_has_merged_what_a_view_waits_for() {
         cluster.put(table, (0..2_000).map(|key| (vec![Some(key), Some(-key)], false)).collect());
         cluster.commit().await;
         (cluster.tuning.sizes.flush_bytes, cluster.tuning.sizes.wide_fan_in, cluster.never_idles) = (1_000, 2, true);
+        (cluster.tuning.step_rows, cluster.tuning.batch_rows) = (100, 100);
         cluster.restart(8).await;
         cluster.network.is_slow.store(true, Ordering::Relaxed);
-        let view = cluster.create_view(Plan::Scan { relation: table, columns: vec![1, 0] }, None, Placement::Owner);
-        cluster.epoch().await;
-        while cluster.scans.iter().any(|scan| !scan.done) {
+        let view = cluster.create_view(Plan::Scan { relation: table, columns: vec![1] }, None, Placement::Owner);
+        for _ in 0..3 {
             cluster.epoch().await;
         }
+        assert!(cluster.scans.iter().all(|scan| scan.done));
         assert!(!cluster.catalog.get(view).unwrap().is_ready(), "the layers have only just come");
         let idle = cluster.workers.iter_mut().map(|worker| timeout(Duration::from_secs(60), worker.idle()));
         assert!(futures::future::join_all(idle).await.contains(&Ok(Ok(vec![view]))));
