@@ -123,7 +123,7 @@ A read adds 3 ms for the log, and 62 if it needs another worker's manifest (282 
 1. **A commit waits for a worker's cache.** Worker 18's disk was busy all the time, and single requests took over 15 s. Commits waited for them, although the bucket has all that a commit needs.
 2. **The slow worker stayed for 52 s** after the first stall began. The leader had found it after 12 s, but its second homes were cold, as the 900 views had just been built. When it went, no commit came for over 10 s, and dozens of top Ns trailed.
 3. **A worker was left out during the bulk load,** whose commits are late by nature. That load took 96 s, against 48 before, and the standing views 155 against 108. The machines differed too, so not all of that is the eviction's.
-4. **A stage still ends on the timer.** After the first stage of `carrier_bids`, barriers came 213 to 265 ms apart, and the next stage began 470 ms after a typical worker had finished. A stage over 20,000 groups then waits out a data epoch, as no step starts during one.
+4. **A stage still ends on the timer.** After the first stage of `carrier_bids`, barriers came 213 to 265 ms apart, and the next stage began 470 ms after a typical worker had finished. A stage over 20,000 groups then waits out a data epoch, as no step starts during one. (That gap turned out to be [the slowest upload](waiting-for-a-view.md).)
 5. **The slowest worker sets each epoch.** The median one works for 218 of 711 ms. A period is about twice an epoch, so that is most of the staleness too.
 6. **Processor time,** once the waiting is gone: [costly views](backfill-costs.md) take twice DuckDB's, with a flat profile.
 
