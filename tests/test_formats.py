@@ -36,7 +36,13 @@ ROOTS = {
         "connectors/postgres:Link",
         "connectors/postgres/sink:Settings",
     ],
-    "placed": ["store/block:Footer", "store/segment:Handle", "connectors/postgres:HistoryToken"],
+    "placed": [
+        "store/block:Footer",
+        "store/segment:Handle",
+        "store/bundle:Bundle",
+        "store/bundle:Header",
+        "connectors/postgres:HistoryToken",
+    ],
 }
 IMPORTS = {"core": [], "store": ["core"], "sql": ["core"], "dataflow": ["store", "core"], "connectors": ["core"]}
 DEFINITION = re.compile(

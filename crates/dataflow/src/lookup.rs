@@ -74,7 +74,7 @@ impl LookupRead {
 
     async fn find(&self, host: &Host) -> Result<LookedUp> {
         let (store, mut finalizer) = (host.store.for_reads(), self.finalizer.clone());
-        let Some(trace) = rows_in(&*store.manifest(self.manifest).await?, self.arrangement, &mut finalizer) else {
+        let Some(trace) = rows_in(&store, self.manifest, self.arrangement, &mut finalizer).await? else {
             return Ok(LookedUp::Nothing);
         };
         let wanted =

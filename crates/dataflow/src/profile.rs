@@ -28,11 +28,11 @@ impl Profile {
     /// This worker's part of a view's figures. The sizes are those in its `manifest`.
     pub async fn of_worker(host: &Host, view: RelationId, manifest: Extent) -> Result<Self> {
         let manifest = host.store.manifest(manifest).await?;
-        let own = manifest.traces.iter().filter(|(id, _)| id.relation == view);
+        let own = manifest.sizes().filter(|(id, ..)| id.relation == view);
         let mut profile = Self { flows: host.spending.of_flows(view), ..Self::default() };
-        for (&id, trace) in own {
+        for (id, rows, bytes) in own {
             let index = if id == pending_of(view) { 0 } else { id.index };
-            profile.grow(index, Size { rows: trace.stored_rows(), bytes: trace.bytes_in_bucket() });
+            profile.grow(index, Size { rows, bytes });
         }
         Ok(profile)
     }

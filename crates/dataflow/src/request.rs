@@ -109,7 +109,7 @@ async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
         Ask::Profile(view, manifest) => Reply::Profile(Profile::of_worker(host, view, manifest).await?),
         Ask::Storage(manifest) => {
             let manifest = host.store.manifest(manifest).await?;
-            Reply::Storage(manifest.traces.iter().map(|(&id, trace)| (id, trace.bytes_in_bucket())).collect())
+            Reply::Storage(manifest.sizes().map(|(id, _, bytes)| (id, bytes)).collect())
         }
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {

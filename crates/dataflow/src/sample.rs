@@ -39,11 +39,11 @@ pub(crate) struct SampleRead {
 impl SampleRead {
     /// The sample, with the size of that worker's part.
     pub async fn run(mut self, host: &Host) -> Result<Sample> {
-        let manifest = host.store.manifest(self.manifest).await?;
-        let Some(trace) = rows_in(&manifest, self.arrangement, &mut self.finalizer) else {
+        let store = host.store.for_reads();
+        let Some(trace) = rows_in(&store, self.manifest, self.arrangement, &mut self.finalizer).await? else {
             return Ok(Sample::default());
         };
-        let (store, is_beyond_memory) = (host.store.for_reads(), trace.bytes_in_bucket() > host.memory_bytes / 2);
+        let is_beyond_memory = trace.bytes_in_bucket() > host.memory_bytes / 2;
         let compiler = host.compiler.clone();
         run_on(&host.reading, async move {
             let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));

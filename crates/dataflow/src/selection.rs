@@ -11,7 +11,7 @@ use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::memory::metered;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Commit, Epoch, Extent, Member, Partition, Result, SqlState, batches};
-use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Manifest, Rows, Sorted, Trace};
+use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Rows, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -238,7 +238,7 @@ impl PageRead {
         let trace = match self.between {
             Some(commits) => host.store.changes(self.manifest, self.arrangement, commits).await?,
             None => {
-                rows_in(&*host.store.manifest(self.manifest).await?, self.arrangement, &mut self.selector.finalizer)
+                rows_in(&host.store.for_reads(), self.manifest, self.arrangement, &mut self.selector.finalizer).await?
             }
         };
         let Some(trace) = trace else {
@@ -283,10 +283,20 @@ impl PageRead {
 }
 
 /// A view's totals in a manifest, if it has a `finalizer` and some are pending. Or else the arrangement itself, and no finalizer.
-pub(crate) fn rows_in(manifest: &Manifest, id: ArrangementId, finalizer: &mut Option<Arc<Finalizer>>) -> Option<Trace> {
-    let totals = finalizer.as_ref().and_then(|it| it.totals_in(manifest, id.relation));
-    finalizer.take_if(|_| totals.is_none());
-    totals.or_else(|| manifest.traces.get(&id).map(|it| Trace::clone(it)))
+pub(crate) async fn rows_in(
+    store: &Store,
+    manifest: Extent,
+    id: ArrangementId,
+    finalizer: &mut Option<Arc<Finalizer>>,
+) -> Result<Option<Trace>> {
+    let manifest = store.manifest(manifest).await?;
+    if let Some(finalizer) = finalizer
+        && let Some(totals) = finalizer.totals_in(store, &manifest, id.relation).await?
+    {
+        return Ok(Some(totals));
+    }
+    *finalizer = None;
+    manifest.trace(store, id).await
 }
 
 /// A read of an arrangement's history, without the commits through `since`.

@@ -226,7 +226,9 @@ async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
         manifests.extend(commit.members.iter().map(|member| member.manifest));
     }
     while let Some(extent) = manifests.pop() {
-        let Manifest { traces, backlogs, histories, bases, .. } = Manifest::read(bucket, extent).await?;
+        let manifest = Manifest::read(bucket, extent).await?;
+        extents.extend(manifest.log_runs().extents());
+        let Manifest { traces, backlogs, histories, bases, .. } = manifest;
         let traces = traces.values().map(AsRef::as_ref).chain(backlogs.values().flatten().map(|(_, trace)| trace));
         extents.extend(traces.flat_map(|trace| trace.extents()).chain(bases).chain([extent]));
         let changelog_segments = histories

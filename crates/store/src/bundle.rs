@@ -4,13 +4,16 @@
 //! and sent once. Each arrangement then has just the numbers of its groups, with their weights and sums:
 //!
 //! ```text
-//!   keys | for each arrangement: its id, a count, a length | numbers | weights | each sum
+//!   keys | for each arrangement: its id, a count, a length, the bits of its sums | numbers | weights | each sum
 //! ```
 //!
 //! Among many workers an arrangement has a row or two for each owner, so the id, the count and the length are varints.
 //!
 //! The owner sorts all senders' keys once too. No arrangement's own rows are ever compared, on either side.
+//!
+//! Bundles are also stored, in the [records](crate::trace::record) of the bundle log, so their encoding is a stored format.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,13 +27,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::consolidate::{add_terms, matters};
 use crate::packed::narrow;
-use crate::{ArrangementId, Block, Combiner, Layout, Loose, Sorted, order};
+use crate::{ArrangementId, Block, Combiner, Layout, Loose, Sorted, Tally, order};
 
 /// Fewer keys than this are sent [loose](Loose), and are sorted without being hashed first.
 const FEW_KEYS: usize = 64;
 
 /// Stands for a column of counts that equals the weights. No [`narrow`] integers begin with it.
 const ALIAS: u8 = 0;
+
+/// About how many times as large an arrangement's weights and sums are once they are unpacked.
+const UNPACKED_FACTOR: usize = 4;
 
 /// The distinct values of some rows' ordered columns, and which of them each row has.
 pub struct Grouping {
@@ -143,8 +149,24 @@ pub struct Bundler<T> {
     body: Vec<u8>,
 }
 
-/// What comes before an arrangement's rows in a bundle: its id, their number, and their length in bytes.
-type Header = (ArrangementId, usize, usize);
+/// What comes before an arrangement's rows in a bundle.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Header {
+    id: ArrangementId,
+    count: usize,
+    /// Their length in bytes.
+    len: usize,
+    /// None of their decimal sums takes more bits than this, without its sign.
+    sum_bits: u8,
+}
+
+impl Header {
+    /// Appends itself, and the `body` that it describes.
+    fn put(self, out: &mut Vec<u8>, body: &[u8]) {
+        *out = postcard::to_extend(&self, std::mem::take(out)).expect("writing to memory");
+        out.extend_from_slice(body);
+    }
+}
 
 impl<T: PartialEq> Bundler<T> {
     /// One with no arrangement's rows yet.
@@ -158,7 +180,9 @@ impl<T: PartialEq> Bundler<T> {
     /// has that too, or one for each of `rows`. Returns about how many bytes that comes to, once it is unpacked.
     pub fn add(&mut self, id: ArrangementId, rows: &[u32], weights: &ScalarBuffer<i64>, sums: &[ArrayRef]) -> usize {
         let (Totals { numbers, totals }, mut end) = (self.grouping.add_up(rows, weights, sums), 0);
-        let body = &mut self.body;
+        let decimals = totals.columns.iter().filter_map(|column| column.as_primitive_opt::<Decimal128Type>());
+        let magnitudes = decimals.flat_map(|column| column.values()).fold(0, |all, sum| all | sum.unsigned_abs());
+        let (body, sum_bits) = (&mut self.body, (u128::BITS - magnitudes.leading_zeros()) as u8);
         for (_, keys, out) in &mut self.stretches {
             let start = end;
             end = order::gallop(start..numbers.len(), |at| (numbers[at] as usize) < keys.end);
@@ -166,9 +190,7 @@ impl<T: PartialEq> Bundler<T> {
                 body.clear();
                 narrow::put(body, &numbers[start..end]);
                 put_totals(body, &totals, start..end);
-                let header: Header = (id, end - start, body.len());
-                *out = postcard::to_extend(&header, std::mem::take(out)).expect("writing to memory");
-                out.extend_from_slice(body);
+                Header { id, count: end - start, len: body.len(), sum_bits }.put(out, body);
             }
         }
         numbers.len() * (self.key_bytes + sums.len() * size_of::<i128>())
@@ -233,65 +255,147 @@ struct Section<'a> {
     bytes: &'a [u8],
 }
 
+impl Keys {
+    fn count(&self) -> usize {
+        match self {
+            Self::Block(block) => block.rows(),
+            Self::Loose(_, count) => *count,
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Block(block) => block.unpacked_bytes(),
+            Self::Loose(loose, _) => loose.bytes(),
+        }
+    }
+}
+
 impl Bundle {
     /// About what it takes once its keys are unpacked.
     pub fn bytes(&self) -> usize {
-        self.rows.len()
-            + match &self.keys {
-                Keys::Block(block) => block.unpacked_bytes(),
-                Keys::Loose(loose, _) => loose.bytes(),
-            }
+        self.rows.len() + self.keys.bytes()
     }
 
-    /// The sum of each arrangement's rows in some `bundles` of one name.
-    pub fn merge<'a>(
-        bundles: &mut [Self],
-        layout_of: impl Fn(ArrangementId) -> &'a Layout,
-    ) -> impl Iterator<Item = (ArrangementId, Sorted)> {
-        bundles.sort_by_key(|bundle| matches!(bundle.keys, Keys::Block(_)));
-        let layout = layout_of(bundles[0].name).without_sums();
-        let (mut loose, mut unpacked, mut sections) = (Vec::new(), Vec::new(), HashMap::<_, Vec<_>>::default());
-        let mut key_count = 0;
-        for bundle in &*bundles {
-            let (offset, mut rest) = ((key_count as u32).wrapping_sub(bundle.first_number), &bundle.rows[..]);
-            while !rest.is_empty() {
-                let ((id, count, len), after): (Header, _) = postcard::take_from_bytes(rest).expect("a whole bundle");
-                rest = after;
-                sections.entry(id).or_default().push(Section { offset, count, bytes: take(&mut rest, len) });
-            }
-            match &bundle.keys {
-                Keys::Loose(keys, count) => {
-                    loose.push(keys.clone());
-                    key_count += count;
-                }
-                Keys::Block(keys) => {
-                    unpacked.push(Block::merge(&layout, std::slice::from_ref(keys)));
-                    key_count += keys.rows();
-                }
+    /// The same for some together.
+    pub fn bytes_of(bundles: &[Self]) -> usize {
+        bundles.iter().map(Self::bytes).sum()
+    }
+
+    /// The arrangements that it has rows for.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = ArrangementId> {
+        self.sections().map(|(header, _)| header.id)
+    }
+
+    fn sections(&self) -> impl Iterator<Item = (Header, &[u8])> {
+        let mut rest = &self.rows[..];
+        std::iter::from_fn(move || {
+            let header: Header;
+            (header, rest) =
+                postcard::take_from_bytes(Some(rest).filter(|it| !it.is_empty())?).expect("a whole bundle");
+            Some((header, take(&mut rest, header.len)))
+        })
+    }
+
+    /// About what each arrangement's rows in some `bundles` come to. Nothing is unpacked.
+    pub fn tally(bundles: &[Self]) -> BTreeMap<ArrangementId, Tally> {
+        let mut tallies = HashMap::<_, Tally>::default();
+        for bundle in bundles {
+            let key_bytes = bundle.keys.bytes().div_ceil(bundle.keys.count().max(1));
+            for (Header { id, count, len, sum_bits }, _) in bundle.sections() {
+                let max_sum = 1u64.checked_shl(sum_bits.into()).map_or(u64::MAX, |bound| bound - 1);
+                let (sum, unpacked_bytes) = (tallies.entry(id).or_default(), count * key_bytes + UNPACKED_FACTOR * len);
+                *sum = *sum + Tally { rows: count as u64, unpacked_bytes: unpacked_bytes as u64, max_sum };
             }
         }
-        let (mut partitions, keys) = Loose::concat(&layout, &loose);
-        unpacked.iter().for_each(|keys| partitions.extend(keys.partitions()));
-        let keys = Changes::concat([&keys].into_iter().chain(unpacked.iter().map(Sorted::changes)));
+        tallies.into_iter().collect()
+    }
+
+    /// Two bundles with its keys, each unless it has no rows. The first has the rows for which `redirect` names an arrangement,
+    /// for that one. The second has the others.
+    pub fn split(&self, redirect: impl Fn(ArrangementId) -> Option<ArrangementId>) -> [Option<Self>; 2] {
+        if self.ids().all(|id| redirect(id).is_none()) {
+            return [None, Some(self.clone())];
+        } else if self.ids().all(|id| redirect(id) == Some(id)) {
+            return [Some(self.clone()), None];
+        }
+        let (mut taken, mut left) = (Vec::with_capacity(self.rows.len() / 8 * 9), Vec::new());
+        for (header, body) in self.sections() {
+            match redirect(header.id) {
+                Some(id) => Header { id, ..header }.put(&mut taken, body),
+                None => header.put(&mut left, body),
+            }
+        }
+        [taken, left].map(|rows| (!rows.is_empty()).then(|| Self { rows: rows.into(), ..self.clone() }))
+    }
+
+    /// The sum of each arrangement's rows in some `bundles`, whose keys have one layout.
+    pub fn merge<'a>(
+        bundles: &[Self],
+        layout_of: impl Fn(ArrangementId) -> &'a Layout,
+    ) -> impl Iterator<Item = (ArrangementId, Sorted)> {
+        let layout = layout_of(bundles[0].ids().next().expect("a bundle has rows")).without_sums();
+        let mut sections = HashMap::<_, Vec<_>>::default();
+        let (partitions, keys) =
+            Self::gather(bundles.iter(), &layout, |id, section| sections.entry(id).or_default().push(section));
         let mut grouping = Grouping::in_partitions(&layout, &partitions, &keys);
         let mut sections = Vec::from_iter(sections);
         sections.sort_unstable_by_key(|(id, _)| *id);
         sections.into_iter().map(move |(id, sections)| (id, grouping.merge(layout_of(id), sections)))
     }
+
+    /// The sum of one arrangement's rows in some `bundles`, each of which has any. Only their keys are sorted.
+    pub(crate) fn extract<'a>(bundles: impl Iterator<Item = &'a Self>, id: ArrangementId, layout: &Layout) -> Sorted {
+        let mut sections = Vec::new();
+        let (partitions, keys) =
+            Self::gather(bundles, &layout.without_sums(), |of, section| sections.extend((of == id).then_some(section)));
+        let (rows, totals) = read(layout, sections);
+        let partitions = Vec::from_iter(rows.iter().map(|&row| partitions[row as usize]));
+        let columns = keys.take(&rows.into()).columns.into_iter().chain(totals.columns).collect();
+        Sorted::in_partitions(layout, &partitions, &Changes { columns, weights: totals.weights })
+    }
+
+    /// The keys of some `bundles` one after another, with their partitions. It calls `visit` with each of their sections.
+    fn gather<'a>(
+        bundles: impl Iterator<Item = &'a Self>,
+        layout: &Layout,
+        mut visit: impl FnMut(ArrangementId, Section<'a>),
+    ) -> (Vec<Partition>, Changes) {
+        let mut bundles = Vec::from_iter(bundles);
+        bundles.sort_by_key(|bundle| matches!(bundle.keys, Keys::Block(_)));
+        let (mut loose, mut unpacked, mut key_count) = (Vec::new(), Vec::new(), 0);
+        for bundle in bundles {
+            let offset = (key_count as u32).wrapping_sub(bundle.first_number);
+            bundle.sections().for_each(|(it, bytes)| visit(it.id, Section { offset, count: it.count, bytes }));
+            key_count += bundle.keys.count();
+            match &bundle.keys {
+                Keys::Loose(keys, _) => loose.push(keys.clone()),
+                Keys::Block(keys) => unpacked.push(Block::merge(layout, std::slice::from_ref(keys))),
+            }
+        }
+        let (mut partitions, keys) = Loose::concat(layout, &loose);
+        unpacked.iter().for_each(|keys| partitions.extend(keys.partitions()));
+        (partitions, Changes::concat([&keys].into_iter().chain(unpacked.iter().map(Sorted::changes))))
+    }
+}
+
+/// The rows of one arrangement's `sections`: for each the index of its key, and then their weights and sums.
+fn read(layout: &Layout, mut sections: Vec<Section>) -> (Vec<u32>, Changes) {
+    let mut rows = Vec::with_capacity(sections.iter().map(|it| it.count).sum());
+    let mut weights = Vec::with_capacity(rows.capacity());
+    for Section { offset, count, bytes } in &mut sections {
+        narrow::take(bytes, *count, &mut rows, |number| (number as u32).wrapping_add(*offset));
+        narrow::take(bytes, *count, &mut weights, |weight| weight as i64);
+    }
+    let (weights, types) = (ScalarBuffer::from(weights), &layout.types()[layout.first_sum()..]);
+    let columns = types.iter().map(|data_type| take_sums(&mut sections, data_type, &weights)).collect();
+    (rows, Changes { columns, weights })
 }
 
 impl Grouping {
     /// The sum of one arrangement's `sections`, whose keys it has grouped.
-    fn merge(&mut self, layout: &Layout, mut sections: Vec<Section>) -> Sorted {
-        let mut rows = Vec::with_capacity(sections.iter().map(|it| it.count).sum());
-        let mut weights = Vec::with_capacity(rows.capacity());
-        for Section { offset, count, bytes } in &mut sections {
-            narrow::take(bytes, *count, &mut rows, |number| (number as u32).wrapping_add(*offset));
-            narrow::take(bytes, *count, &mut weights, |weight| weight as i64);
-        }
-        let weights = ScalarBuffer::from(weights);
-        let types = &layout.types()[layout.first_sum()..];
-        let sums = Vec::from_iter(types.iter().map(|data_type| take_sums(&mut sections, data_type, &weights)));
+    fn merge(&mut self, layout: &Layout, sections: Vec<Section>) -> Sorted {
+        let (rows, Changes { columns: sums, weights }) = read(layout, sections);
         let Totals { mut numbers, mut totals } = self.add_up(&rows, &weights, &sums);
         if totals.weights.contains(&0) {
             let matters = matters(&totals.columns, &totals.weights);
@@ -372,7 +476,7 @@ mod tests {
         let bytes = postcard::to_stdvec(&bundles).unwrap().len();
         assert!(bytes < 12 * views as usize, "{bytes} bytes");
 
-        let merged = Vec::from_iter(Bundle::merge(&mut { bundles }, |_| &layout));
+        let merged = Vec::from_iter(Bundle::merge(&bundles, |_| &layout));
         let key_of = |view: u32| Sorted::new(&layout, &rows.take(&vec![view % 100].into()), owners);
         assert_eq!(merged, Vec::from_iter((0..views).map(|view| (id(view), key_of(view)))));
     }

@@ -35,7 +35,7 @@ marks! {
 
     RowsDropped GroupRanOut
 
-    TotalsPending TrailedWithTotalsPending
+    TotalsPending TrailedWithTotalsPending BundlesLogged BundleLogInherited
 
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltForHotKeys RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade

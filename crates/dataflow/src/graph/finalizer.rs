@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use seamline_core::expr::Compiler;
 use seamline_core::{Catalog, Changes, RelationId, Result};
-use seamline_store::{ArrangementId, Manifest, Trace};
+use seamline_store::{ArrangementId, Manifest, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::winners::origin;
@@ -77,9 +77,10 @@ impl Finalizer {
     }
 
     /// The view's true totals in a manifest, unless none are pending there, and its stored rows are thus true.
-    pub fn totals_in(&self, manifest: &Manifest, view: RelationId) -> Option<Trace> {
-        let stored = manifest.traces.get(&ArrangementId { relation: view, index: self.totals });
-        Some(manifest.traces.get(&pending_of(view))?.plus(stored.map_or(&[], |it| std::slice::from_ref(&**it))))
+    pub async fn totals_in(&self, store: &Store, manifest: &Manifest, view: RelationId) -> Result<Option<Trace>> {
+        let Some(pending) = manifest.trace(store, pending_of(view)).await? else { return Ok(None) };
+        let stored = manifest.trace(store, ArrangementId { relation: view, index: self.totals }).await?;
+        Ok(Some(pending.plus(stored.as_slice())))
     }
 
     /// The view's rows for some totals, which have been added up.

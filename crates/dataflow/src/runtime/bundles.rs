@@ -1,14 +1,19 @@
-//! Takes apart the bundles that have come to a worker in a round.
+//! The bundles that have come to a worker in a round. Their rows for arrangements that this epoch won't read go to the bundle log
+//! as they are, and the others are taken apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use futures::future::try_join_all;
 use seamline_core::{RelationId, Result, batches};
-use seamline_store::{ArrangementId, Block, Bundle, Sorted};
+use seamline_store::{ArrangementId, Block, Bundle, Sorted, State};
 
+use crate::graph::{pending_of, rows_of};
 use crate::host::panics::contain;
 use crate::host::run_on;
+use crate::runtime::deferral::Deferrals;
+use crate::runtime::topology::Topology;
 use crate::runtime::view::View;
 use crate::{Host, shard};
 
@@ -20,6 +25,52 @@ pub(super) struct Unbundled {
     pub block: Block,
     /// The same rows, if they are few.
     pub rows: Option<Sorted>,
+}
+
+/// Moves to the bundle log what `bundles` have for the rows of views that no flow reads, and for totals that are deferred. Returns the rest.
+///
+/// Totals are deferred only when all their changes are known. So they are logged only if their flow runs in the next `round`, and
+/// they aren't among the `others` that have changed in this epoch.
+pub(super) fn log(
+    (state, topology): (&State, &Topology),
+    deferrals: &mut Deferrals,
+    round: u32,
+    bundles: Vec<Bundle>,
+    others: impl Iterator<Item = ArrangementId>,
+    is_stopped: impl Fn(RelationId) -> bool,
+) -> Vec<Bundle> {
+    if bundles.is_empty() {
+        return bundles;
+    }
+    let others = BTreeSet::from_iter(others);
+    let target_of = |id: ArrangementId| match topology.is_read(id) {
+        true => (topology.is_finalized_in(id, round + 1) && !others.contains(&id)).then(|| pending_of(id.relation)),
+        false => (id == rows_of(id.relation)).then_some(id),
+    };
+    let tallies = Bundle::tally(&bundles).into_iter().filter(|(id, _)| !is_stopped(id.relation));
+    let mut candidates = Vec::from_iter(tallies.filter_map(|(id, tally)| Some((id, target_of(id)?, tally))));
+    let (earlier, earlier_tallies) = &deferrals.moves.logged;
+    let bytes = Bundle::bytes_of(earlier) + Bundle::bytes_of(&bundles);
+    if !state.log_takes(earlier_tallies.len() + candidates.len(), bytes) {
+        return bundles;
+    }
+    candidates.retain(|&(id, target, tally)| {
+        state.may_log(target, tally)
+            && (id == target || {
+                deferrals.decide_for(id, tally);
+                deferrals.moves.deferred.contains(&id)
+            })
+    });
+    let ((logged, tallies), mut rest) = (&mut deferrals.moves.logged, Vec::new());
+    let targets = HashMap::from_iter(candidates.iter().map(|&(id, target, _)| (id, target)));
+    for [taken, left] in bundles.into_iter().map(|bundle| bundle.split(|id| targets.get(&id).copied())) {
+        logged.extend(taken);
+        rest.extend(left);
+    }
+    for (_, target, tally) in candidates {
+        tallies.entry(target).and_modify(|sum| *sum = *sum + tally).or_insert(tally);
+    }
+    rest
 }
 
 /// Adds up each arrangement's rows: as a rule, into one block.
@@ -51,9 +102,9 @@ pub(super) async fn unbundle(
         let work = async move {
             let layout_of = |id: ArrangementId| &*graphs[&id.relation].layouts[id.index as usize];
             let mut merged = Vec::new();
-            for mut bundles in merges {
+            for bundles in merges {
                 let (began, first) = (processor_time(), merged.len());
-                merged.extend(Bundle::merge(&mut bundles, layout_of).map(|(id, rows)| {
+                merged.extend(Bundle::merge(&bundles, layout_of).map(|(id, rows)| {
                     let block = Block::pack(&rows);
                     (id, Unbundled { rows: (block.unpacked_bytes() <= max_unpacked_bytes).then_some(rows), block })
                 }));

@@ -151,6 +151,8 @@ impl Dataflow {
             }
         }
 
+        self.state.read_log().await?;
+
         // Flows that shared their positions at each of the last owners go on sharing them.
         let mut united = BTreeMap::new();
         let unite = |places: &Vec<usize>| {

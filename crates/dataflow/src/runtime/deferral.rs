@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use seamline_core::{Barrier, Catalog, Epoch, RelationId};
-use seamline_store::{ArrangementId, Block, State, Tally, Trace};
+use seamline_store::{ArrangementId, Block, Bundle, State, Tally, Trace};
 
 use super::topology::Topology;
 use super::view::View;
@@ -47,6 +47,8 @@ pub(super) struct Deferrals<'a> {
     needed: BTreeSet<RelationId>,
     /// How many more pending rows it may settle just for their number. Similar views fill up together.
     spare_rows: u64,
+    /// The totals that it has decided for.
+    decided: BTreeSet<ArrangementId>,
     pub moves: Moves,
 }
 
@@ -57,6 +59,8 @@ pub(super) struct Moves {
     pub deferred: BTreeSet<ArrangementId>,
     /// Those that are settled, with their pending totals.
     pub settled: BTreeMap<ArrangementId, Trace>,
+    /// The bundles that go to the bundle log as they are, and what they have for each arrangement.
+    pub logged: (Vec<Bundle>, BTreeMap<ArrangementId, Tally>),
 }
 
 impl<'a> Deferrals<'a> {
@@ -71,14 +75,15 @@ impl<'a> Deferrals<'a> {
         let rebuilt = catalog.shadows().flat_map(|(id, _, shadow)| [id, shadow.of]);
         let needed = topology.shared.iter().copied().chain(subscribed).chain(rebuilt).collect();
         let spare_rows = (host.tuning.batch_rows * host.threads) as u64;
-        let mut this = Self { host, state, views, topology, gains, needed, spare_rows, moves: Moves::default() };
+        let (decided, moves) = Default::default();
+        let mut this = Self { host, state, views, topology, gains, needed, spare_rows, decided, moves };
         for (&id, view) in views.iter().filter(|(_, view)| view.is_in_epoch()) {
             // The steps of one that rejoins have changed its stored totals.
             if (this.needed.contains(&id) || view.build.is_some())
                 && let Some(finalizer) = &view.graph.finalizer
             {
                 let totals = ArrangementId { relation: id, index: finalizer.totals };
-                if !this.may_be_pending(totals, state.tally(pending_of(id)), &[]) {
+                if !this.may_be_pending(totals, state.tally(pending_of(id)), 0) {
                     this.settle(totals);
                 }
             }
@@ -88,22 +93,28 @@ impl<'a> Deferrals<'a> {
 
     /// Decides for the totals that are due to be finalized in this `round`, given all that the epoch is to append so far.
     pub fn decide(&mut self, round: u32, appends: &[(ArrangementId, Block)]) {
-        let mut due = BTreeMap::<_, Vec<_>>::new();
+        let mut due = BTreeMap::<_, Tally>::new();
         for (id, block) in appends.iter().filter(|(id, _)| self.topology.is_finalized_in(*id, round)) {
-            due.entry(*id).or_default().push(block);
+            let [rows, unpacked_bytes] = [block.rows(), block.unpacked_bytes()].map(|count| count as u64);
+            let max_sum = block.max_sum(&self.views[&id.relation].graph.layouts[id.index as usize]);
+            let sum = due.entry(*id).or_default();
+            *sum = *sum + Tally { rows, unpacked_bytes, max_sum };
         }
-        due.retain(|totals, _| !self.moves.settled.contains_key(totals));
-        due.into_iter().for_each(|(totals, changes)| self.decide_for(totals, &changes));
+        due.into_iter().for_each(|(totals, changes)| self.decide_for(totals, changes));
     }
 
-    fn decide_for(&mut self, totals: ArrangementId, changes: &[&Block]) {
+    /// Decides for some totals, given all their `changes` in this epoch; unless it has done so already.
+    pub fn decide_for(&mut self, totals: ArrangementId, changes: Tally) {
+        if self.moves.settled.contains_key(&totals) || !self.decided.insert(totals) {
+            return;
+        }
         let pending = self.state.tally(pending_of(totals.relation));
-        if !self.may_be_pending(totals, pending, changes) {
+        if !self.may_be_pending(totals, pending, changes.max_sum) {
             return self.settle(totals);
         }
         let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
         let is_batch = |rows: u64, bytes: u64| rows > batch_rows as u64 || bytes > batch_bytes as u64;
-        let [rows, bytes] = [Block::rows, Block::unpacked_bytes].map(|of| changes.iter().map(|it| of(it) as u64).sum());
+        let Tally { rows, unpacked_bytes: bytes, .. } = changes;
         let (gain, pending_rows) = (self.gains.entry(totals.relation).or_default(), pending.rows);
         gain.back_off_rows = gain.back_off_rows.saturating_sub(rows);
         if !is_batch(pending_rows, pending.unpacked_bytes) {
@@ -126,16 +137,12 @@ impl<'a> Deferrals<'a> {
         self.moves.settled.extend((!pending.is_blank()).then_some((totals, pending)));
     }
 
-    /// Whether nobody can tell that the view has pending totals, whichever way these `changes` go.
-    fn may_be_pending(&self, totals: ArrangementId, pending: Tally, changes: &[&Block]) -> bool {
+    /// Whether nobody can tell that the view has pending totals, whichever way some changes with this `max_sum` go.
+    fn may_be_pending(&self, totals: ArrangementId, pending: Tally, max_sum: u64) -> bool {
         let graph = &self.views[&totals.relation].graph;
         let (finalizer, layout) =
             (graph.finalizer.as_ref().expect("a view of totals"), &graph.layouts[totals.index as usize]);
-        let sums_fit = || {
-            let stored = [self.state.tally(totals).max_sum, pending.max_sum];
-            let all = changes.iter().map(|block| block.max_sum(layout)).chain(stored);
-            all.fold(0, u64::saturating_add) <= i64::MAX as u64
-        };
+        let sums_fit = || (self.state.tally(totals) + pending).max_sum.saturating_add(max_sum) <= i64::MAX as u64;
         !self.needed.contains(&totals.relation)
             && match finalizer.failure(&*self.host.compiler, layout.key().len()) {
                 Failure::Never => true,
@@ -165,5 +172,8 @@ impl Moves {
         for (id, block) in appends {
             state.append(if self.deferred.contains(&id) { pending_of(id.relation) } else { id }, epoch, block);
         }
+        let (bundles, mut tallies) = self.logged;
+        tallies.retain(|id, _| !is_stopped(id.relation));
+        state.log(epoch, bundles, tallies);
     }
 }

@@ -129,7 +129,7 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests, and no rows.
+    /// Resumes from the assignment's commit. It reads manifests and their bundle logs, and no runs.
     pub async fn open(
         host: Host,
         assignment: Assignment,

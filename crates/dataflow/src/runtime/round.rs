@@ -32,7 +32,7 @@ use crate::host::run_on;
 use crate::host::spending::{FlowWork, Work};
 use crate::operator::{Operator, Region, Update};
 use crate::output::Output;
-use crate::runtime::bundles::{Unbundled, unbundle};
+use crate::runtime::bundles::{self, Unbundled, unbundle};
 use crate::runtime::deferral::{Deferrals, Moves};
 use crate::runtime::fusion::{FusedOutput, FusedRun, Fusions};
 use crate::runtime::hot_state::HotState;
@@ -133,6 +133,9 @@ impl Rounds<'_> {
             for piece in pieces.into_iter().filter(|piece| !stopped.contains_key(&piece.id.relation)) {
                 arrived.entry(piece.id).or_default().add(piece);
             }
+            let others = arrived.keys().chain(appends.iter().map(|(id, _)| id)).copied();
+            let is_stopped = |view| stopped.contains_key(&view);
+            let bundles = bundles::log((self.state, topology), deferrals, round, bundles, others, is_stopped);
             for (id, mut parts) in unbundle(self.host, self.views, bundles).await? {
                 match &mut parts[..] {
                     _ if stopped.contains_key(&id.relation) => {}

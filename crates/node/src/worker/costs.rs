@@ -44,8 +44,8 @@ impl Shared {
     pub(super) async fn own_costs(&self, manifest: Extent) -> Result<Costs> {
         let spending = self.host.spending.read();
         let mut costs: Costs = spending.into_iter().map(|(view, spent)| (view, Cost { spent, bytes: 0 })).collect();
-        for (id, trace) in &self.host.store.manifest(manifest).await?.traces {
-            costs.entry(id.relation).or_default().bytes += trace.bytes_in_bucket();
+        for (id, _, bytes) in self.host.store.manifest(manifest).await?.sizes() {
+            costs.entry(id.relation).or_default().bytes += bytes;
         }
         Ok(costs)
     }

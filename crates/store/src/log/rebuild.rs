@@ -134,7 +134,9 @@ impl Mirror {
         Catalogs::default().read(&self.bucket, &commit.catalog).await?;
         let mut named = BTreeSet::new();
         for member in &commit.members {
-            let Manifest { traces, backlogs, .. } = Manifest::read(&self.bucket, member.manifest).await?;
+            let manifest = Manifest::read(&self.bucket, member.manifest).await?;
+            named.extend(manifest.log_runs().objects());
+            let Manifest { traces, backlogs, .. } = manifest;
             let backlogs = backlogs.values().flatten().map(|(_, trace)| trace);
             named.extend(traces.values().map(AsRef::as_ref).chain(backlogs).flat_map(|trace| trace.objects()));
         }

@@ -2,6 +2,7 @@
 
 pub mod filter;
 pub mod local_index;
+pub mod logged;
 pub mod lookup;
 pub mod matches;
 pub mod neighbours;

@@ -22,13 +22,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
+use super::bundle_log::{self, Listing};
 use super::ingest::Ingested;
 use super::stored::Version;
 use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Arrangements, Listed, Shared};
 use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::{Hold, Merge, Run};
-use crate::{ArrangementId, History, Manifest, Trace, retry};
+use crate::{ArrangementId, History, Layout, Manifest, Trace, retry};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -37,6 +38,8 @@ pub(super) struct Flush {
 }
 
 pub(super) struct Checkpoint {
+    /// How many of the generation came before it.
+    pub number: usize,
     /// Those that existed at its epoch.
     pub arrangements: Arc<Arrangements>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
@@ -95,6 +98,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
         return writer.finish().await.map(|()| written.install(shared));
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
+    let log = std::mem::take(&mut written.log);
     // One that was named before an object of this worker's won't do, even if only a receiver lists that object.
     let unchanged = manifests.unchanged(&manifest, |object| objects.is_newest(object));
     let extent = unchanged.unwrap_or_else(|| {
@@ -113,7 +117,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
 
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
-    drop(checkpoint.delivered);
+    drop((checkpoint.delivered, log));
     let stored = objects.stored.lock().drain(..).filter(|object| held.contains(object)).collect();
     let changelog_segments =
         manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();
@@ -147,8 +151,11 @@ struct Written {
     stored: Vec<Option<Arc<Run>>>,
     backlogs: Vec<(Slot, Vec<Arc<Run>>)>,
     /// The checkpoint's stored runs and large merges, from before any vital object was named.
-    earlier: Vec<(ArrangementId, Earlier)>,
+    /// An arrangement with rows in the bundle log comes with its layout.
+    earlier: Vec<(ArrangementId, Earlier, Option<Arc<Layout>>)>,
     merges: Vec<(ArrangementId, Merge)>,
+    /// Its records of the bundle log, as of the same moments as each arrangement's runs.
+    log: Listing,
 }
 
 /// The stored runs of one arrangement.
@@ -172,16 +179,21 @@ impl Written {
         let are_vital = Vec::from_iter(traces.iter().map(|trace| trace.layout.is_vital()));
         let (vital, ordinary) = traces.into_iter().map(Input::from).partition(|it| it.trace.layout.is_vital());
 
+        if let Some(checkpoint) = checkpoint {
+            bundle_log::write(shared, writer, checkpoint.number).await?;
+        }
         let mut ordinary = writer.write(&shared.objects.store, ordinary).await?.into_iter();
-        let (mut earlier, mut merges) = (Vec::new(), Vec::new());
+        let (mut earlier, mut merges, mut log) = (Vec::new(), Vec::new(), Listing::default());
         let all = checkpoint.iter().flat_map(|it| &*it.arrangements);
         for (&id, arrangement) in all.filter(|(id, _)| id.index != ArrangementId::TRANSIENT) {
             let runs = arrangement.runs.lock();
             merges.extend(runs.merges.iter().filter(|merge| !merge.is_small).map(|merge| (id, merge.clone())));
-            earlier.push(match runs.is_listed.get(&runs.stored) {
-                Some(()) if runs.flushing == 0 => (id, Earlier::Unchanged(runs.listed.clone())),
-                _ => (id, Earlier::Changed(arrangement.clone(), runs.stored.to_vec(), runs.stored.version())),
-            });
+            let stored = match runs.is_listed.get(&runs.stored) {
+                Some(()) if runs.flushing == 0 => Earlier::Unchanged(runs.listed.clone()),
+                _ => Earlier::Changed(arrangement.clone(), runs.stored.to_vec(), runs.stored.version()),
+            };
+            let is_logged = checkpoint.is_some_and(|checkpoint| log.add(&runs.logged, checkpoint.number));
+            earlier.push((id, stored, is_logged.then(|| arrangement.layout.clone())));
         }
         let mut vital = writer.write(&shared.objects.store, vital).await?.into_iter();
 
@@ -192,14 +204,14 @@ impl Written {
             let all = backlog::stored(&slot).into_iter().chain(runs.by_ref().take(parts.len()).flatten()).collect();
             (slot, all)
         });
-        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier, merges })
+        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier, merges, log })
     }
 
     /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.
     fn manifest(&mut self, checkpoint: &Checkpoint) -> (Manifest, Traces) {
         let added = HashMap::from_iter(self.flushed.iter().map(|(it, _)| Arc::as_ptr(it)).zip(&self.stored));
         let (mut traces, mut unheld) = (Vec::new(), Vec::new());
-        for (id, earlier) in std::mem::take(&mut self.earlier) {
+        for (id, earlier, logged_as) in std::mem::take(&mut self.earlier) {
             let listed = match earlier {
                 Earlier::Unchanged(listed) => listed,
                 Earlier::Changed(arrangement, mut runs, version) => {
@@ -209,7 +221,8 @@ impl Written {
                     arrangement.list(runs, version)
                 }
             };
-            if let Some([trace, copy]) = listed {
+            let blank = || logged_as.map(|layout| Arc::new(Trace::empty(layout))).map(|it| [it.clone(), it]);
+            if let Some([trace, copy]) = listed.or_else(blank) {
                 traces.push((id, trace));
                 unheld.push((id, copy));
             }
@@ -220,6 +233,7 @@ impl Written {
             traces: traces.into_iter().collect(),
             backlogs: checkpoint.backlogs.iter().map(|(id, backlog)| (*id, backlog.traces(stored_as))).collect(),
             histories: checkpoint.histories.clone(),
+            log: self.log.records(),
             merges: std::mem::take(&mut self.merges),
             scans: checkpoint.scans.clone(),
             ..Manifest::default()

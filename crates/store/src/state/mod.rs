@@ -4,8 +4,11 @@
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
 //! its appends alone, and none of this work is on a barrier's path. The one exception is rows that nobody reads: those beyond
 //! the [`fences`] of a truncated arrangement.
+//!
+//! Where no epoch reads an arrangement, its changes may go to the [`bundle_log`] first, and become runs only some commits later.
 
 mod backlog;
+mod bundle_log;
 mod compaction;
 mod fences;
 mod flush;
@@ -33,6 +36,8 @@ use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, Sql
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::backlog::{Backlog, Slot};
+pub use self::bundle_log::LogSizes;
+use self::bundle_log::{Log, Logged};
 use self::compaction::{Lane, Use};
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
@@ -41,12 +46,13 @@ pub use self::ingest::{Bulk, RunWriter};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::replaced::Replaced;
-pub use self::stored::Tally;
 use self::stored::{Memo, StoredRuns, Version};
 use self::writer::Objects;
 use crate::bucket::seal;
 use crate::trace::run::{Hold, Layer, Merge, Run};
-use crate::{ArrangementId, Block, ChangelogSegment, Class, History, Layout, Manifest, Milestone, Pool, Store, Trace};
+use crate::{
+    ArrangementId, Block, ChangelogSegment, Class, History, Layout, Manifest, Milestone, Pool, Store, Tally, Trace,
+};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +75,8 @@ pub struct Sizes {
     pub wide_fan_in: usize,
     /// The commits in a [`ChangelogSegment`].
     pub changelog_segment_commits: usize,
+    /// The bounds of the bundle log.
+    pub log: LogSizes,
 }
 
 impl Default for Sizes {
@@ -84,6 +92,7 @@ impl Default for Sizes {
             slice_bytes: 256 << 20,
             wide_fan_in: 32,
             changelog_segment_commits: 256,
+            log: LogSizes::default(),
         }
     }
 }
@@ -122,6 +131,7 @@ struct Shared {
     objects: Objects,
     background: Pool,
     replaced: Replaced,
+    log: Mutex<Log>,
     /// It is copied on write, so that checkpoints and merges take it as it stands for the price of a pointer.
     arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
@@ -162,6 +172,8 @@ struct Runs {
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
+    /// Its rows in the bundle log, oldest first.
+    logged: Vec<Logged>,
     /// How many more flushes may bring it nothing, before it counts as idle.
     busy_for: u8,
     /// See [`State::set_truncated`].
@@ -229,6 +241,7 @@ impl State {
             objects: Objects::new(store, generation, worker, sizes, &background),
             background: background.clone(),
             replaced: Replaced::new(),
+            log: Mutex::default(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unread: Mutex::default(),
@@ -242,6 +255,7 @@ impl State {
             prompt.run(flush::run(shared.clone(), queue)),
             merging.run(compaction::run(shared.clone(), Lane::Small)),
             merging.run(compaction::run(shared.clone(), Lane::Large)),
+            merging.run(bundle_log::run(shared.clone())),
             background.run(compaction::run(shared.clone(), Lane::Unfinished)),
         ]));
         Self {
@@ -270,7 +284,7 @@ impl State {
         self.arrangement(id).runs.lock().is_truncated = true;
     }
 
-    /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`.
+    /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`. [`Self::read_log`] must follow.
     ///
     /// Every manifest has all rows of a replicated arrangement, so those are taken from the first alone. Its backlog goes
     /// back only as far as that worker's partitions needed, so each epoch is taken from the first manifest that has it.
@@ -289,6 +303,7 @@ impl State {
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
             runs(trace).into_iter().for_each(|run| run.inherit(&mut arrangement.runs.lock().stored));
         }
+        manifest.log.iter().for_each(|record| self.adopt_record(record, kept));
         for (id, merge) in &manifest.merges {
             compaction::merge::resume(&mut self.arrangement(*id).runs.lock(), merge);
         }
@@ -316,6 +331,7 @@ impl State {
     pub fn hand_over(&mut self, id: ArrangementId, successor: Option<ArrangementId>) {
         self.backlogs.remove(&id);
         self.end_history(id);
+        successor.inspect(|_| self.unlog(id));
         let Some(arrangement) = self.shared.edit_arrangements(|all| all.remove(&id)) else { return };
         if let Some(successor) = successor {
             assert_eq!(self.arrangement(successor).layout, arrangement.layout, "{successor:?} has another layout");
@@ -330,17 +346,22 @@ impl State {
     /// An arrangement as it is now.
     pub fn trace(&self, id: ArrangementId) -> Trace {
         let arrangement = self.arrangement(id);
-        let runs = arrangement.runs.lock();
-        arrangement.trace([&runs.stored[..], &runs.ingested, &runs.memory].concat())
+        let (mut all, logged) = {
+            let runs = arrangement.runs.lock();
+            ([&runs.stored[..], &runs.ingested, &runs.memory].concat(), runs.logged.clone())
+        };
+        all.extend(logged.iter().filter_map(|logged| logged.run(&arrangement.layout)));
+        arrangement.trace(all)
     }
 
     /// What an arrangement's runs come to now. Unlike a [`Self::trace`], it costs nothing for those that are stored and were counted before.
     pub fn tally(&self, id: ArrangementId) -> Tally {
         let arrangement = self.arrangement(id);
-        let Runs { stored, tally, ingested, memory, .. } = &mut *arrangement.runs.lock();
+        let Runs { stored, tally, ingested, memory, logged, .. } = &mut *arrangement.runs.lock();
         let of_stored = tally.get(stored).unwrap_or_else(|| Tally::default().plus(&arrangement.layout, stored));
         *tally = Memo::new(stored.version(), of_stored);
-        of_stored.plus(&arrangement.layout, ingested).plus(&arrangement.layout, memory)
+        let of_runs = of_stored.plus(&arrangement.layout, ingested).plus(&arrangement.layout, memory);
+        logged.iter().fold(of_runs, |sum, logged| sum + logged.tally)
     }
 
     /// Adds some of an epoch's changes to an arrangement.
@@ -450,9 +471,11 @@ impl State {
         *self.shared.unread.lock() = arrangements.into();
     }
 
-    /// The relations whose arrangement of this index has any runs.
+    /// The relations whose arrangement of this index has any runs, or rows in the bundle log.
     pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
-        let has_runs = |runs: &Runs| [&*runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty());
+        let has_runs = |runs: &Runs| {
+            !runs.logged.is_empty() || [&*runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty())
+        };
         let arrangements = self.shared.arrangements.lock();
         let found = arrangements.iter().filter(|(id, it)| id.index == index && has_runs(&it.runs.lock()));
         found.map(|(id, _)| id.relation).collect()
@@ -482,11 +505,13 @@ impl State {
         self.settle_ingested();
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
+        let number = self.shared.objects.checkpoints.borrow().end;
         self.shared.objects.checkpoints.send_modify(|under_way| under_way.end += 1);
         let (changelog_segments, ingested) = (self.close_changelog_segments(), std::mem::take(&mut self.ingesting));
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
         let delivered = std::mem::take(&mut self.delivered);
         self.flush(Some(Checkpoint {
+            number,
             arrangements,
             backlogs,
             histories,
@@ -548,7 +573,8 @@ impl State {
         let freeze = |arrangement: &Arc<Arrangement>| {
             let runs = &mut *arrangement.runs.lock();
             let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
-            runs.busy_for = if fresh.is_empty() { runs.busy_for.saturating_sub(1) } else { BUSY_FLUSHES };
+            let is_idle = fresh.is_empty() && runs.logged.is_empty();
+            runs.busy_for = if is_idle { runs.busy_for.saturating_sub(1) } else { BUSY_FLUSHES };
             (!fresh.is_empty()).then(|| (arrangement.clone(), fresh))
         };
         let runs = arrangements.values().filter_map(freeze).collect();

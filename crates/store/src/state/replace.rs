@@ -69,6 +69,14 @@ impl State {
         self.remove(from);
     }
 
+    /// Turns an arrangement's rows in the bundle log, where they go by its present name, into runs.
+    pub(super) fn unlog(&mut self, id: ArrangementId) {
+        if self.shared.arrangements.lock().get(&id).is_some_and(|it| !it.runs.lock().logged.is_empty()) {
+            let old = self.take(id);
+            self.install(id, old.layout.clone(), &[&old]);
+        }
+    }
+
     /// Adds to a backlog, which lasts until the next [`Self::keep_backlogs`] if nobody needs it.
     fn record(&mut self, id: ArrangementId, epoch: Epoch, changes: Trace) {
         let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(changes.layout));
@@ -85,10 +93,14 @@ impl State {
         arrangement
     }
 
-    /// Adds an arrangement with the runs of some that have been taken. Those in memory are flushed anew.
+    /// Adds an arrangement with the runs of some that have been taken. Those in memory are flushed anew, and so are
+    /// their rows in the bundle log.
     fn install(&mut self, id: ArrangementId, layout: Arc<Layout>, sources: &[&Arrangement]) {
         let mut runs = Runs::default();
-        for source in sources.iter().map(|source| source.runs.lock()) {
+        for (layout, source) in sources.iter().map(|source| (&source.layout, source.runs.lock())) {
+            for run in source.logged.iter().filter_map(|logged| logged.run(layout)) {
+                if run.is_stored() { runs.stored.push(run) } else { runs.memory.push(run) }
+            }
             runs.stored.extend(source.stored.iter().chain(&source.ingested).cloned());
             runs.memory.extend(source.memory.iter().cloned());
             runs.damaged.extend(&source.damaged);

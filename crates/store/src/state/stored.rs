@@ -6,11 +6,11 @@
 //! > **Invariant.** A [`Memo`] answers only while the runs are those that it was made from. There is no way to change them but
 //! > through [`DerefMut`], which counts a new version.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Add, Deref, DerefMut};
 use std::sync::Arc;
 
-use crate::Layout;
 use crate::trace::run::Run;
+use crate::{Layout, Tally};
 
 #[derive(Default)]
 pub(super) struct StoredRuns {
@@ -64,23 +64,13 @@ impl<T: Copy> Memo<T> {
     }
 }
 
-/// What some runs of one arrangement come to.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Tally {
-    /// See [`Trace::stored_rows`](crate::Trace::stored_rows).
-    pub rows: u64,
-    /// See [`Trace::unpacked_bytes`](crate::Trace::unpacked_bytes).
-    pub unpacked_bytes: u64,
-    /// No key's decimal sums are further from 0 than this, if each key is one row. It saturates.
-    pub max_sum: u64,
-}
-
 impl Tally {
     pub(super) fn plus(self, layout: &Layout, runs: &[Arc<Run>]) -> Self {
-        runs.iter().fold(self, |sum, run| Self {
-            rows: sum.rows + run.size.rows,
-            unpacked_bytes: sum.unpacked_bytes + run.size.bytes_in(layout),
-            max_sum: sum.max_sum.saturating_add(run.max_sum(layout)),
-        })
+        let of = |run: &Arc<Run>| Self {
+            rows: run.size.rows,
+            unpacked_bytes: run.size.bytes_in(layout),
+            max_sum: run.max_sum(layout),
+        };
+        runs.iter().map(of).fold(self, Add::add)
     }
 }

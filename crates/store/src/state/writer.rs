@@ -30,7 +30,7 @@ use crate::bucket::seal;
 use crate::format;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Layout, Page, Pool, Store, Trace, joined, retry};
+use crate::{Block, Cut, Key, Layout, Page, Pool, Store, Trace, joined, retry};
 
 const UPLOADS_AT_ONCE: usize = 4;
 /// The copies of a page while it is written: as it was read, unpacked, packed, and in its object.
@@ -292,11 +292,22 @@ impl Writer<'_> {
         while !merging.is_empty() {
             self.append_next(&mut merging, &mut runs).await?;
         }
-        let finish = |mut run: Run| {
-            run.objects = run.holds.iter().map(|name| (**name, self.lengths[&**name])).collect();
-            (!run.entries.is_empty()).then_some(run)
-        };
-        Ok(runs.into_iter().map(finish).collect())
+        Ok(runs.into_iter().map(|run| self.finished(run)).collect())
+    }
+
+    /// Stores a block that has rows as a run of one segment, however large it is.
+    pub async fn write_block(&mut self, layout: &Layout, block: Block) -> Result<Run> {
+        self.heats |= self.objects.store.heats;
+        let mut run = Run::default();
+        self.append(layout, Segment::of_block(layout, block).expect("it has rows"), &mut run, 0);
+        self.close_object_if_full(layout.is_vital()).await?;
+        Ok(self.finished(Run { last_row: None, ..run }).expect("it has a segment"))
+    }
+
+    /// A run whose segments have all been appended, unless it has none.
+    fn finished(&self, mut run: Run) -> Option<Run> {
+        run.objects = run.holds.iter().map(|name| (**name, self.lengths[&**name])).collect();
+        (!run.entries.is_empty()).then_some(run)
     }
 
     /// The vital object that is being filled, or else a new one, for documents to be appended to.

@@ -6,6 +6,7 @@
 mod front_coding;
 pub mod history;
 pub mod manifest;
+pub mod record;
 pub mod run;
 
 use std::fmt;

@@ -13,7 +13,7 @@ use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, Overrun, RelationId, Result, SqlState};
 use seamline_dataflow::{Finalizer, pending_of};
 use seamline_model::{Row, clock_at, recompute, rows_of};
-use seamline_store::{ArrangementId, Catalogs, Manifest};
+use seamline_store::{ArrangementId, Catalogs, Manifest, Trace};
 
 use super::ledger::Table;
 use super::steps::Steps;
@@ -99,7 +99,11 @@ impl Audit {
         let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
         Mark::LongBacklogCommitted.hit_if(backlogs().any(|epochs| epochs.len() > 12));
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values()).map(Arc::as_ref);
-        let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
+        let logs = Vec::from_iter(manifests.iter().map(|manifest| manifest.log_runs()));
+        Mark::BundlesLogged.hit_if(logs.iter().any(|log| !log.is_blank()));
+        let is_inherited = |object: ObjectName| object.generation < commit.generation;
+        Mark::BundleLogInherited.hit_if(logs.iter().flat_map(Trace::objects).any(is_inherited));
+        let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace)).chain(&logs);
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let bases = manifests.iter().flat_map(|manifest| &manifest.bases).map(|base| base.object);
         let earlier = commit.trailing.records().flat_map(|record| {
@@ -223,11 +227,13 @@ impl Audit {
         index: u32,
     ) -> Vec<Changes> {
         let part = |(member, manifest): (usize, &Arc<Manifest>)| {
-            let is_pending = index == 0 && manifest.traces.contains_key(&pending_of(relation));
+            let store = &self.host.store;
+            let trace_of = |id| at_once(manifest.trace(store, id)).expect("a commit's bundle log");
+            let is_pending = index == 0 && trace_of(pending_of(relation)).is_some();
             let finalizer = is_pending.then(|| Finalizer::of(catalog, relation).expect("a view of totals"));
-            let totals = finalizer.as_ref().and_then(|it| it.totals_in(manifest, relation));
-            let trace = totals.as_ref().or(manifest.traces.get(&ArrangementId { relation, index }).map(Arc::as_ref))?;
-            let rows = contents(&self.host.store, trace).expect("a commit's rows");
+            let totals = |it: &Arc<Finalizer>| at_once(it.totals_in(store, manifest, relation)).expect("its totals");
+            let trace = finalizer.as_ref().and_then(totals).or_else(|| trace_of(ArrangementId { relation, index }))?;
+            let rows = contents(store, &trace).expect("a commit's rows");
             assert!(
                 rows.partitions().iter().all(|&p| commit.ownership.owner(p) == member),
                 "a row is not at its owner"

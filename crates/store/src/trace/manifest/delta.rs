@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::ArrangementId;
 use crate::format::Document;
 use crate::trace::history::{ChangelogSegment, History, Milestone};
+use crate::trace::record::Record;
 use crate::trace::run::{Listed, Merge, Run};
 use crate::{Layout, Trace};
 
@@ -25,6 +26,9 @@ pub(super) struct Delta {
     pub traces: Vec<(TraceId, Option<TraceEdit>)>,
     /// The same for histories.
     pub histories: Vec<(ArrangementId, Option<HistoryEdit>)>,
+    /// The records that have come to the bundle log, and those that have gone.
+    #[serde(default)]
+    pub log: Edit<Arc<Record>>,
     /// All large merges that are under way.
     pub merges: Vec<(ArrangementId, Merge)>,
     /// The scan positions, if they have changed.
@@ -119,7 +123,18 @@ pub(super) struct Edit<T> {
     added: Vec<(usize, T)>,
 }
 
+impl<T> Default for Edit<T> {
+    fn default() -> Self {
+        Self { removed: Vec::new(), added: Vec::new() }
+    }
+}
+
 impl<T: Clone> Edit<T> {
+    /// Whether it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.removed.is_empty() && self.added.is_empty()
+    }
+
     /// The edit that makes a list of `items` from an empty one.
     pub fn adding(items: impl Iterator<Item = T>) -> Self {
         Self { removed: Vec::new(), added: items.enumerate().collect() }

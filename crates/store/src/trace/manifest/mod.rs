@@ -27,28 +27,18 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::read::ManifestReader;
 pub(crate) use self::write::ManifestWriter;
 use crate::trace::history::History;
+use crate::trace::record::{self, Record};
 use crate::trace::run::Merge;
-use crate::{Bucket, Trace};
-
-/// Names an arrangement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ArrangementId {
-    /// The table or view that it belongs to.
-    pub relation: RelationId,
-    /// Which of that relation's arrangements it is.
-    pub index: u32,
-}
-
-impl ArrangementId {
-    /// The index of an arrangement that is stored and merged like any other, but that no manifest lists.
-    pub const TRANSIENT: u32 = u32::MAX;
-}
+use crate::{ArrangementId, Bucket, Trace};
 
 /// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The arrangements that have any runs.
+    /// The runs of the arrangements that have any, or have rows in the `log`. [`Self::trace`] gives an arrangement whole.
     pub traces: BTreeMap<ArrangementId, Arc<Trace>>,
+    /// The records of the bundle log.
+    #[serde(skip)]
+    pub(crate) log: Vec<Arc<Record>>,
     /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
     pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
     /// For those that have subscribers, the commits that their backlogs fall into.
@@ -74,7 +64,23 @@ impl Manifest {
         self.backlogs.retain(|id, _| stays(id));
         self.histories.retain(|id, _| stays(id));
         self.merges.retain(|(id, _)| stays(id));
+        self.log.iter_mut().for_each(|record| Arc::make_mut(record).ids.retain(stays));
         self
+    }
+
+    /// The runs that the records of its bundle log are stored as.
+    pub fn log_runs(&self) -> Trace {
+        Trace::new(record::LAYOUT.clone(), self.log.iter().map(|record| record.run.clone()).collect())
+    }
+
+    /// Each arrangement with its stored rows, and the bytes that they take up in the bucket. Those that a record names share it equally.
+    pub fn sizes(&self) -> impl Iterator<Item = (ArrangementId, u64, u64)> {
+        self.traces.iter().map(|(&id, trace)| {
+            let records = self.log.iter().filter(|record| record.names(id));
+            records.fold((id, trace.stored_rows(), trace.bytes_in_bucket()), |(id, rows, bytes), record| {
+                (id, rows + record.typical.rows, bytes + record.run.packed_bytes() / record.ids.len() as u64)
+            })
+        })
     }
 
     /// The objects that a stored changelog segment needs, its own among them.

@@ -116,6 +116,7 @@ fn replay(chain: &[Arc<Delta>]) -> Option<(Manifest, &Outlines)> {
                 manifest.histories.insert(*id, edit.apply(old)?);
             }
         }
+        manifest.log = delta.log.apply(manifest.log)?;
         manifest.scans = delta.scans.clone().unwrap_or(manifest.scans);
     }
     Some((manifest, outlines?))

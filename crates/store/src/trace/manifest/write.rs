@@ -14,6 +14,7 @@ use seamline_core::{Epoch, Extent, ObjectName};
 use super::delta::{Delta, Edit, HistoryEdit, RunRef, TraceEdit, TraceId};
 use super::{ArrangementId, Manifest};
 use crate::trace::history::History;
+use crate::trace::record::Record;
 use crate::trace::run::{Hold, Listed, Run};
 use crate::{Bucket, Layout, Trace};
 
@@ -46,6 +47,7 @@ struct Link {
 struct Outline {
     traces: BTreeMap<TraceId, Arc<TraceOutline>>,
     histories: BTreeMap<ArrangementId, History>,
+    log: Vec<Weak<Record>>,
     scans: Bytes,
 }
 
@@ -76,8 +78,9 @@ impl ManifestWriter {
     pub fn unchanged(&self, manifest: &Manifest, is_newest: impl Fn(ObjectName) -> bool) -> Option<Extent> {
         let last = self.chain.last().filter(|last| is_newest(last.delta.object))?;
         let (delta, _) = last.outline.diff(manifest);
-        let Delta { traces, histories, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
-        (traces.is_empty() && histories.is_empty() && merges.is_empty() && scans.is_none()).then_some(last.delta)
+        let Delta { traces, histories, log, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
+        let has_same_rows = traces.is_empty() && log.is_empty();
+        (has_same_rows && histories.is_empty() && merges.is_empty() && scans.is_none()).then_some(last.delta)
     }
 
     /// How many deltas the next is to rest on, for a manifest of so many runs. None, if most of the state has been dropped.
@@ -151,7 +154,11 @@ impl Outline {
             delta.histories.push((id, Some(edit)));
         }
         delta.histories.extend(self.histories.keys().filter(|id| !histories.contains_key(id)).map(|&id| (id, None)));
-        (delta, Self { traces, histories, scans: manifest.scans.clone() })
+
+        let log = Vec::from_iter(manifest.log.iter().map(Arc::downgrade));
+        let [old, new] = [&self.log, &log].map(|records| Vec::from_iter(records.iter().map(Weak::as_ptr)));
+        delta.log = Edit::between(&old, &new, |at| manifest.log[at].clone());
+        (delta, Self { traces, histories, log, scans: manifest.scans.clone() })
     }
 }
 
