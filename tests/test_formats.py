@@ -39,7 +39,7 @@ ROOTS = {
     "placed": [
         "store/block:Footer",
         "store/segment:Handle",
-        "store/bundle:Bundle",
+        "store/trace:Contents",
         "store/bundle:Header",
         "connectors/postgres:HistoryToken",
     ],

@@ -5,6 +5,8 @@ use std::ops::Add;
 use seamline_core::RelationId;
 use serde::{Deserialize, Serialize};
 
+use crate::{Block, Layout};
+
 /// Names an arrangement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ArrangementId {
@@ -28,6 +30,17 @@ pub struct Tally {
     pub unpacked_bytes: u64,
     /// No key's decimal sums are further from 0 than this, if each key is one row. It saturates.
     pub max_sum: u64,
+}
+
+impl Tally {
+    /// That of a block of an arrangement with this `layout`.
+    pub fn of(block: &Block, layout: &Layout) -> Self {
+        Self {
+            rows: block.rows() as u64,
+            unpacked_bytes: block.unpacked_bytes() as u64,
+            max_sum: block.max_sum(layout),
+        }
+    }
 }
 
 impl Add for Tally {

@@ -227,7 +227,7 @@ async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
     }
     while let Some(extent) = manifests.pop() {
         let manifest = Manifest::read(bucket, extent).await?;
-        extents.extend(manifest.log_runs().extents());
+        extents.extend(manifest.wal_runs().extents());
         let Manifest { traces, backlogs, histories, bases, .. } = manifest;
         let traces = traces.values().map(AsRef::as_ref).chain(backlogs.values().flatten().map(|(_, trace)| trace));
         extents.extend(traces.flat_map(|trace| trace.extents()).chain(bases).chain([extent]));

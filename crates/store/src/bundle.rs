@@ -11,7 +11,7 @@
 //!
 //! The owner sorts all senders' keys once too. No arrangement's own rows are ever compared, on either side.
 //!
-//! Bundles are also stored, in the [records](crate::trace::record) of the bundle log, so their encoding is a stored format.
+//! Bundles are also stored, in the [records](crate::trace::record) of the WAL, so their encoding is a stored format.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -344,7 +344,7 @@ impl Bundle {
         sections.into_iter().map(move |(id, sections)| (id, grouping.merge(layout_of(id), sections)))
     }
 
-    /// The sum of one arrangement's rows in some `bundles`, each of which has any. Only their keys are sorted.
+    /// The sum of one arrangement's rows in some `bundles`, whose keys have its layout. Only the keys of those rows are sorted.
     pub(crate) fn extract<'a>(bundles: impl Iterator<Item = &'a Self>, id: ArrangementId, layout: &Layout) -> Sorted {
         let mut sections = Vec::new();
         let (partitions, keys) =

@@ -61,7 +61,7 @@ pub use read::page::{Cut, Page};
 pub use read::slices::Slices;
 pub use read::small_keys::SmallKeys;
 pub use read::vector::Vector;
-pub use state::{Bulk, DeliveredLayer, LogSizes, RunWriter, RunningEpoch, Sizes, State};
+pub use state::{Bulk, DeliveredLayer, RunWriter, RunningEpoch, Sizes, State, WalSizes};
 pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};
 pub use storage::store::Store;

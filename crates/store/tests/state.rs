@@ -43,7 +43,7 @@ fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
         slice_bytes: 30_000,
         wide_fan_in: 8,
         changelog_segment_commits: 3,
-        log: Default::default(),
+        wal: Default::default(),
     };
     let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));

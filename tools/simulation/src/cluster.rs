@@ -11,7 +11,7 @@ use seamline_core::{Addresses, SqlState};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
-use seamline_store::{Bucket, LogSizes, Paging, Sizes, Store};
+use seamline_store::{Bucket, Paging, Sizes, Store, WalSizes};
 use tokio::task::JoinHandle;
 
 use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
@@ -59,7 +59,7 @@ impl Shape {
             small_merge_rows: 30,
             slice_bytes: 300,
             wide_fan_in: 4,
-            log: LogSizes { commits: 3, bytes: 20_000, min_arrangements: 1 },
+            wal: WalSizes { commits: 3, bytes: 20_000, min_arrangements: dice::pick(&[1, 4, 64]) },
             ..Sizes::default()
         };
         let paging = Paging { page_bytes: 1, max_overhead: 16.0 };

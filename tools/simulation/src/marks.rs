@@ -35,7 +35,7 @@ marks! {
 
     RowsDropped GroupRanOut
 
-    TotalsPending TrailedWithTotalsPending BundlesLogged BundleLogInherited
+    TotalsPending TrailedWithTotalsPending WalCommitted WalInherited
 
     RebuiltForBacklog RebuiltWhenOutgrown RebuiltForHotKeys RebuiltUnderReaders RebuiltWithSameRows RecoveredMidRebuild ShadowDropped
     SwappedWithReaders Upgraded ViewPinned RebuiltForUpgrade

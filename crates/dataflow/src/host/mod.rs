@@ -189,9 +189,9 @@ impl Tuning {
         let mut tuning = Self { output_bytes, dml_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
         tuning.put_bytes = tuning.dml_bytes / 2;
         tuning.batch_bytes = tuning.batch_bytes.min(output_bytes as usize / 128);
-        let Sizes { flush_bytes, object_bytes, log, .. } = &mut tuning.sizes;
+        let Sizes { flush_bytes, object_bytes, wal, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes * threads.div_ceil(2) as u64);
-        log.bytes = (memory_bytes / 64).min(log.bytes);
+        wal.bytes = (memory_bytes / 64).min(wal.bytes);
         *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);
         tuning
     }

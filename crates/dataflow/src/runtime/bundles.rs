@@ -1,4 +1,4 @@
-//! The bundles that have come to a worker in a round. Their rows for arrangements that this epoch won't read go to the bundle log
+//! The bundles that have come to a worker in a round. Their rows for arrangements that this epoch won't read go to the WAL
 //! as they are, and the others are taken apart.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,7 @@ pub(super) struct Unbundled {
     pub rows: Option<Sorted>,
 }
 
-/// Moves to the bundle log what `bundles` have for the rows of views that no flow reads, and for totals that are deferred. Returns the rest.
+/// Moves to the WAL what `bundles` have for the rows of views that no flow reads, and for totals that are deferred. Returns the rest.
 ///
 /// Totals are deferred only when all their changes are known. So they are logged only if their flow runs in the next `round`, and
 /// they aren't among the `others` that have changed in this epoch.
@@ -51,7 +51,7 @@ pub(super) fn log(
     let mut candidates = Vec::from_iter(tallies.filter_map(|(id, tally)| Some((id, target_of(id)?, tally))));
     let (earlier, earlier_tallies) = &deferrals.moves.logged;
     let bytes = Bundle::bytes_of(earlier) + Bundle::bytes_of(&bundles);
-    if !state.log_takes(earlier_tallies.len() + candidates.len(), bytes) {
+    if !state.wal_takes(earlier_tallies.len() + candidates.len(), bytes) {
         return bundles;
     }
     candidates.retain(|&(id, target, tally)| {

@@ -151,7 +151,7 @@ impl Dataflow {
             }
         }
 
-        self.state.read_log().await?;
+        self.state.read_wal().await?;
 
         // Flows that shared their positions at each of the last owners go on sharing them.
         let mut united = BTreeMap::new();

@@ -16,7 +16,7 @@ use seamline_store::{ArrangementId, Block, Bundle, State, Tally, Trace};
 
 use super::topology::Topology;
 use super::view::View;
-use crate::graph::{Failure, pending_of};
+use crate::graph::{Failure, errors_of, pending_of};
 use crate::{Host, Tuning};
 
 /// Deferring has paid if the deferred changes have come to no more than this share of their rows. A change that is deferred and
@@ -59,7 +59,7 @@ pub(super) struct Moves {
     pub deferred: BTreeSet<ArrangementId>,
     /// Those that are settled, with their pending totals.
     pub settled: BTreeMap<ArrangementId, Trace>,
-    /// The bundles that go to the bundle log as they are, and what they have for each arrangement.
+    /// The bundles that go to the WAL as they are, and what they have for each arrangement.
     pub logged: (Vec<Bundle>, BTreeMap<ArrangementId, Tally>),
 }
 
@@ -95,10 +95,8 @@ impl<'a> Deferrals<'a> {
     pub fn decide(&mut self, round: u32, appends: &[(ArrangementId, Block)]) {
         let mut due = BTreeMap::<_, Tally>::new();
         for (id, block) in appends.iter().filter(|(id, _)| self.topology.is_finalized_in(*id, round)) {
-            let [rows, unpacked_bytes] = [block.rows(), block.unpacked_bytes()].map(|count| count as u64);
-            let max_sum = block.max_sum(&self.views[&id.relation].graph.layouts[id.index as usize]);
             let sum = due.entry(*id).or_default();
-            *sum = *sum + Tally { rows, unpacked_bytes, max_sum };
+            *sum = *sum + Tally::of(block, &self.views[&id.relation].graph.layouts[id.index as usize]);
         }
         due.into_iter().for_each(|(totals, changes)| self.decide_for(totals, changes));
     }
@@ -164,16 +162,21 @@ impl Moves {
         state: &mut State,
         epoch: Epoch,
         appends: Vec<(ArrangementId, Block)>,
+        is_view: impl Fn(RelationId) -> bool,
         is_stopped: impl Fn(RelationId) -> bool,
     ) {
         for totals in self.settled.into_keys().filter(|totals| !is_stopped(totals.relation)) {
             state.move_rows(pending_of(totals.relation), totals, epoch);
         }
-        for (id, block) in appends {
-            state.append(if self.deferred.contains(&id) { pending_of(id.relation) } else { id }, epoch, block);
-        }
-        let (bundles, mut tallies) = self.logged;
+        let ((bundles, mut tallies), mut blocks) = (self.logged, Vec::new());
         tallies.retain(|id, _| !is_stopped(id.relation));
-        state.log(epoch, bundles, tallies);
+        for (id, block) in appends {
+            // Tables can't be built again, so they share no record's fate. Errors must cancel soon.
+            match is_view(id.relation) && id != errors_of(id.relation) {
+                true => blocks.push((if self.deferred.contains(&id) { pending_of(id.relation) } else { id }, block)),
+                false => state.append(id, epoch, block),
+            }
+        }
+        state.log(epoch, (bundles, tallies), blocks);
     }
 }

@@ -129,7 +129,7 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests and their bundle logs, and no runs.
+    /// Resumes from the assignment's commit. It reads manifests and their WALs, and no runs.
     pub async fn open(
         host: Host,
         assignment: Assignment,
@@ -453,7 +453,8 @@ impl Dataflow {
             changed.move_runs(&mut self.state, table, barrier.epoch);
             changed.spilled.into_iter().for_each(|runs| self.state.ingest(rows_of(table), barrier.epoch, runs));
         }
-        moves.apply(&mut self.state, barrier.epoch, appends, |view| stopped.contains_key(&view));
+        let is_view = |relation| self.views.contains_key(&relation);
+        moves.apply(&mut self.state, barrier.epoch, appends, is_view, |view| stopped.contains_key(&view));
         Ok((stopped, view_times))
     }
 

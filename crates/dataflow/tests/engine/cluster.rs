@@ -22,7 +22,7 @@ use seamline_core::write::{Put, Write};
 use seamline_core::*;
 use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
 use seamline_model::{self as model, Ops, Row};
-use seamline_store::{Bucket, Catalogs, LogSizes, Sizes, Store};
+use seamline_store::{Bucket, Catalogs, Sizes, Store, WalSizes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -88,7 +88,7 @@ impl Cluster {
             small_merge_rows: 50,
             slice_bytes: 300,
             wide_fan_in: [2, 5, 32][seed as usize / 3 % 3],
-            log: LogSizes {
+            wal: WalSizes {
                 commits: [1, 3, 50][seed as usize / 2 % 3],
                 bytes: [5_000, 1 << 20][seed as usize / 5 % 2],
                 min_arrangements: [1, 1, 1, 16][seed as usize % 4],

@@ -135,7 +135,7 @@ impl Mirror {
         let mut named = BTreeSet::new();
         for member in &commit.members {
             let manifest = Manifest::read(&self.bucket, member.manifest).await?;
-            named.extend(manifest.log_runs().objects());
+            named.extend(manifest.wal_runs().objects());
             let Manifest { traces, backlogs, .. } = manifest;
             let backlogs = backlogs.values().flatten().map(|(_, trace)| trace);
             named.extend(traces.values().map(AsRef::as_ref).chain(backlogs).flat_map(|trace| trace.objects()));

@@ -1,4 +1,4 @@
-//! Reads an arrangement of a manifest whole: its runs, and its rows in the [records](crate::trace::record) of the bundle log.
+//! Reads an arrangement of a manifest whole: its runs, and its rows in the [records](crate::trace::record) of the WAL.
 
 use std::sync::OnceLock;
 
@@ -16,7 +16,7 @@ impl Manifest {
     /// so damage to a record fails only the arrangements that it names.
     pub async fn trace(&self, store: &Store, id: ArrangementId) -> Result<Option<Trace>> {
         let Some(mut trace) = self.traces.get(&id).map(|it| Trace::clone(it)) else { return Ok(None) };
-        let records = Vec::from_iter(self.log.iter().filter(|record| record.names(id)));
+        let records = Vec::from_iter(self.wal.iter().filter(|record| record.names(id)));
         if records.iter().any(|record| record.contents.get().is_none()) {
             Box::pin(try_join_all(records.iter().map(|record| load(store, &record.run, &record.contents)))).await?;
         }

@@ -22,9 +22,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
-use super::bundle_log::{self, Listing};
 use super::ingest::Ingested;
 use super::stored::Version;
+use super::wal::{self, Listing};
 use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Arrangements, Listed, Shared};
 use crate::trace::manifest::ManifestWriter;
@@ -98,7 +98,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
         return writer.finish().await.map(|()| written.install(shared));
     };
     let (manifest, unheld) = written.manifest(&checkpoint);
-    let log = std::mem::take(&mut written.log);
+    let wal = std::mem::take(&mut written.wal);
     // One that was named before an object of this worker's won't do, even if only a receiver lists that object.
     let unchanged = manifests.unchanged(&manifest, |object| objects.is_newest(object));
     let extent = unchanged.unwrap_or_else(|| {
@@ -117,7 +117,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
 
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
-    drop((checkpoint.delivered, log));
+    drop((checkpoint.delivered, wal));
     let stored = objects.stored.lock().drain(..).filter(|object| held.contains(object)).collect();
     let changelog_segments =
         manifest.histories.values().flat_map(|history| &history.changelog_segments).map(|it| it.manifest).collect();
@@ -151,11 +151,11 @@ struct Written {
     stored: Vec<Option<Arc<Run>>>,
     backlogs: Vec<(Slot, Vec<Arc<Run>>)>,
     /// The checkpoint's stored runs and large merges, from before any vital object was named.
-    /// An arrangement with rows in the bundle log comes with its layout.
+    /// An arrangement with rows in the WAL comes with its layout.
     earlier: Vec<(ArrangementId, Earlier, Option<Arc<Layout>>)>,
     merges: Vec<(ArrangementId, Merge)>,
-    /// Its records of the bundle log, as of the same moments as each arrangement's runs.
-    log: Listing,
+    /// Its records of the WAL, as of the same moments as each arrangement's runs.
+    wal: Listing,
 }
 
 /// The stored runs of one arrangement.
@@ -180,10 +180,10 @@ impl Written {
         let (vital, ordinary) = traces.into_iter().map(Input::from).partition(|it| it.trace.layout.is_vital());
 
         if let Some(checkpoint) = checkpoint {
-            bundle_log::write(shared, writer, checkpoint.number).await?;
+            wal::write(shared, writer, checkpoint.number).await?;
         }
         let mut ordinary = writer.write(&shared.objects.store, ordinary).await?.into_iter();
-        let (mut earlier, mut merges, mut log) = (Vec::new(), Vec::new(), Listing::default());
+        let (mut earlier, mut merges, mut wal) = (Vec::new(), Vec::new(), Listing::default());
         let all = checkpoint.iter().flat_map(|it| &*it.arrangements);
         for (&id, arrangement) in all.filter(|(id, _)| id.index != ArrangementId::TRANSIENT) {
             let runs = arrangement.runs.lock();
@@ -192,7 +192,7 @@ impl Written {
                 Some(()) if runs.flushing == 0 => Earlier::Unchanged(runs.listed.clone()),
                 _ => Earlier::Changed(arrangement.clone(), runs.stored.to_vec(), runs.stored.version()),
             };
-            let is_logged = checkpoint.is_some_and(|checkpoint| log.add(&runs.logged, checkpoint.number));
+            let is_logged = checkpoint.is_some_and(|checkpoint| wal.add(&runs.logged, checkpoint.number));
             earlier.push((id, stored, is_logged.then(|| arrangement.layout.clone())));
         }
         let mut vital = writer.write(&shared.objects.store, vital).await?.into_iter();
@@ -204,7 +204,7 @@ impl Written {
             let all = backlog::stored(&slot).into_iter().chain(runs.by_ref().take(parts.len()).flatten()).collect();
             (slot, all)
         });
-        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier, merges, log })
+        Ok(Self { backlogs: of_slots.collect(), flushed, stored, earlier, merges, wal })
     }
 
     /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.
@@ -233,7 +233,7 @@ impl Written {
             traces: traces.into_iter().collect(),
             backlogs: checkpoint.backlogs.iter().map(|(id, backlog)| (*id, backlog.traces(stored_as))).collect(),
             histories: checkpoint.histories.clone(),
-            log: self.log.records(),
+            wal: self.wal.records(),
             merges: std::mem::take(&mut self.merges),
             scans: checkpoint.scans.clone(),
             ..Manifest::default()

@@ -5,10 +5,9 @@
 //! its appends alone, and none of this work is on a barrier's path. The one exception is rows that nobody reads: those beyond
 //! the [`fences`] of a truncated arrangement.
 //!
-//! Where no epoch reads an arrangement, its changes may go to the [`bundle_log`] first, and become runs only some commits later.
+//! Where many views change in an epoch, their small changes go to the [`wal`] first, and become runs only some commits later.
 
 mod backlog;
-mod bundle_log;
 mod compaction;
 mod fences;
 mod flush;
@@ -18,6 +17,7 @@ mod received;
 mod replace;
 mod replaced;
 mod stored;
+mod wal;
 mod whole;
 mod writer;
 
@@ -36,8 +36,6 @@ use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, Sql
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::backlog::{Backlog, Slot};
-pub use self::bundle_log::LogSizes;
-use self::bundle_log::{Log, Logged};
 use self::compaction::{Lane, Use};
 use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
@@ -47,6 +45,8 @@ pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::replaced::Replaced;
 use self::stored::{Memo, StoredRuns, Version};
+pub use self::wal::WalSizes;
+use self::wal::{Logged, Wal};
 use self::writer::Objects;
 use crate::bucket::seal;
 use crate::trace::run::{Hold, Layer, Merge, Run};
@@ -75,8 +75,8 @@ pub struct Sizes {
     pub wide_fan_in: usize,
     /// The commits in a [`ChangelogSegment`].
     pub changelog_segment_commits: usize,
-    /// The bounds of the bundle log.
-    pub log: LogSizes,
+    /// The bounds of the WAL.
+    pub wal: WalSizes,
 }
 
 impl Default for Sizes {
@@ -92,7 +92,7 @@ impl Default for Sizes {
             slice_bytes: 256 << 20,
             wide_fan_in: 32,
             changelog_segment_commits: 256,
-            log: LogSizes::default(),
+            wal: WalSizes::default(),
         }
     }
 }
@@ -131,7 +131,7 @@ struct Shared {
     objects: Objects,
     background: Pool,
     replaced: Replaced,
-    log: Mutex<Log>,
+    wal: Mutex<Wal>,
     /// It is copied on write, so that checkpoints and merges take it as it stands for the price of a pointer.
     arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
@@ -172,7 +172,7 @@ struct Runs {
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
-    /// Its rows in the bundle log, oldest first.
+    /// Its rows in the WAL, oldest first.
     logged: Vec<Logged>,
     /// How many more flushes may bring it nothing, before it counts as idle.
     busy_for: u8,
@@ -241,7 +241,7 @@ impl State {
             objects: Objects::new(store, generation, worker, sizes, &background),
             background: background.clone(),
             replaced: Replaced::new(),
-            log: Mutex::default(),
+            wal: Mutex::default(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unread: Mutex::default(),
@@ -255,7 +255,7 @@ impl State {
             prompt.run(flush::run(shared.clone(), queue)),
             merging.run(compaction::run(shared.clone(), Lane::Small)),
             merging.run(compaction::run(shared.clone(), Lane::Large)),
-            merging.run(bundle_log::run(shared.clone())),
+            merging.run(wal::run(shared.clone())),
             background.run(compaction::run(shared.clone(), Lane::Unfinished)),
         ]));
         Self {
@@ -284,7 +284,7 @@ impl State {
         self.arrangement(id).runs.lock().is_truncated = true;
     }
 
-    /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`. [`Self::read_log`] must follow.
+    /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`. [`Self::read_wal`] must follow.
     ///
     /// Every manifest has all rows of a replicated arrangement, so those are taken from the first alone. Its backlog goes
     /// back only as far as that worker's partitions needed, so each epoch is taken from the first manifest that has it.
@@ -303,7 +303,10 @@ impl State {
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
             runs(trace).into_iter().for_each(|run| run.inherit(&mut arrangement.runs.lock().stored));
         }
-        manifest.log.iter().for_each(|record| self.adopt_record(record, kept));
+        manifest
+            .wal
+            .iter()
+            .for_each(|record| self.adopt_record(record, Some(kept).filter(|&kept| kept != had), is_first));
         for (id, merge) in &manifest.merges {
             compaction::merge::resume(&mut self.arrangement(*id).runs.lock(), merge);
         }
@@ -471,7 +474,7 @@ impl State {
         *self.shared.unread.lock() = arrangements.into();
     }
 
-    /// The relations whose arrangement of this index has any runs, or rows in the bundle log.
+    /// The relations whose arrangement of this index has any runs, or rows in the WAL.
     pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
         let has_runs = |runs: &Runs| {
             !runs.logged.is_empty() || [&*runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty())

@@ -69,7 +69,7 @@ impl State {
         self.remove(from);
     }
 
-    /// Turns an arrangement's rows in the bundle log, where they go by its present name, into runs.
+    /// Turns an arrangement's rows in the WAL, where they go by its present name, into runs.
     pub(super) fn unlog(&mut self, id: ArrangementId) {
         if self.shared.arrangements.lock().get(&id).is_some_and(|it| !it.runs.lock().logged.is_empty()) {
             let old = self.take(id);
@@ -94,7 +94,7 @@ impl State {
     }
 
     /// Adds an arrangement with the runs of some that have been taken. Those in memory are flushed anew, and so are
-    /// their rows in the bundle log.
+    /// their rows in the WAL.
     fn install(&mut self, id: ArrangementId, layout: Arc<Layout>, sources: &[&Arrangement]) {
         let mut runs = Runs::default();
         for (layout, source) in sources.iter().map(|source| (&source.layout, source.runs.lock())) {

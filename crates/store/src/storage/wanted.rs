@@ -16,7 +16,7 @@ use crate::storage::disk::Spared;
 use crate::trace::run::Run;
 use crate::{ArrangementId, Manifest, Store, Trace};
 
-/// Stands for the records of a manifest's bundle log. No manifest lists an arrangement of this index.
+/// Stands for the records of a manifest's WAL. No manifest lists an arrangement of this index.
 const LOG: ArrangementId = ArrangementId { relation: RelationId::UNIT, index: ArrangementId::TRANSIENT };
 
 /// The partitions that are followed, by their owners.
@@ -62,7 +62,7 @@ impl Wanted {
         }
         let (mut old_traces, mut traces) = (std::mem::take(&mut self.traces), Vec::new());
         for (&owner, manifest) in followed.keys().zip(manifests) {
-            let log = Arc::new(manifest.log_runs());
+            let log = Arc::new(manifest.wal_runs());
             for (&id, new) in manifest.traces.iter().filter(|(id, _)| is_wanted(id.relation)).chain([(&LOG, &log)]) {
                 let old = old_traces.remove(&(owner, id));
                 if !old.as_ref().is_some_and(|old| Arc::ptr_eq(old, new)) {

@@ -1,14 +1,15 @@
-//! A record of the *bundle log*: one epoch's changes to many arrangements, stored as the [bundles](crate::Bundle) that they came in.
+//! A record of the write-ahead log (WAL): one epoch's changes to many arrangements, as blocks or as the [bundles](crate::Bundle) that they came in.
 //!
 //! A run costs about as much to pack, list, fetch and merge whether it has one row or a thousand. A record costs that once for
-//! all its arrangements. [`state::bundle_log`](crate::state) says when records are written, and when they become runs.
+//! all its arrangements. [`state::wal`](crate::state) says when records are written, and when they become runs.
 //!
 //! > **Invariant.** In a manifest, an arrangement is the sum of its trace and of its rows in the records that name it, in those
-//! > records' kept partitions. Its trace is listed even without runs, for its layout.
+//! > records' kept partitions unless it is replicated. Its trace is listed even without runs, for its layout.
 //!
-//! A record is stored as a run of one row, so it is cached, verified, held and backed up as any other. Its bundles are stored by
+//! A record is stored as a run of one row, so it is cached, verified, held and backed up as any other. Its contents are stored by
 //! position. A change to them takes a new [`VERSION`], and the old one must stay readable.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -23,10 +24,10 @@ use crate::segment::Stored;
 use crate::trace::run::Run;
 use crate::{ArrangementId, Block, Bundle, Layout, Sorted, Tally};
 
-/// The version of the bundles' encoding.
+/// The version of the contents' encoding.
 const VERSION: i64 = 0;
 
-/// The layout of a record's run: the version, and the bundles.
+/// The layout of a record's run: the version, and the contents.
 pub(crate) static LAYOUT: LazyLock<Arc<Layout>> =
     LazyLock::new(|| Arc::new(Layout::new(vec![DataType::Int64, DataType::Binary], &[0], &[])));
 
@@ -41,7 +42,7 @@ pub(crate) struct Record {
     pub kept: Option<BTreeSet<Partition>>,
     /// The average size of an arrangement's rows in it, and the highest bound on any one's sums.
     pub typical: Tally,
-    /// Its bundles, once they have been read.
+    /// Its rows, once they have been read.
     #[serde(skip)]
     pub contents: Arc<OnceLock<Contents>>,
 }
@@ -57,36 +58,47 @@ pub(crate) fn segment_of(run: &Run) -> Result<Stored> {
     run.entries.first().and_then(|entry| entry.segment()).ok_or_else(malformed)
 }
 
-/// The bundles of a record, and what readers have taken out of them.
-#[derive(Debug)]
+/// The rows of a record, and what readers have taken out of them.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Contents {
     pub bundles: Vec<Bundle>,
+    /// In the order of their arrangements.
+    blocks: Vec<(ArrangementId, Block)>,
     /// For each arrangement, the indexes of the bundles that have rows for it.
+    #[serde(skip)]
     places: OnceLock<HashMap<ArrangementId, Vec<u32>>>,
     /// The rows of the arrangements that have been asked for, unless they come to nothing.
+    #[serde(skip)]
     runs: Mutex<HashMap<ArrangementId, Option<Arc<Run>>>>,
 }
 
 impl Contents {
-    pub fn new(bundles: Vec<Bundle>) -> Self {
-        Self { bundles, places: OnceLock::new(), runs: Mutex::default() }
+    pub fn new(bundles: Vec<Bundle>, mut blocks: Vec<(ArrangementId, Block)>) -> Self {
+        blocks.sort_by_key(|(id, _)| *id);
+        Self { bundles, blocks, ..Self::default() }
+    }
+
+    /// The blocks that it has for an arrangement.
+    pub fn blocks_of(&self, id: ArrangementId) -> impl Iterator<Item = &Block> {
+        let from_first = &self.blocks[self.blocks.partition_point(|(of, _)| *of < id)..];
+        from_first.iter().take_while(move |(of, _)| *of == id).map(|(_, block)| block)
     }
 
     /// The one block of its run.
     pub fn pack(&self) -> Block {
-        let bytes = postcard::to_stdvec(&self.bundles).expect("writing to memory");
-        let (version, bundles) = (Int64Array::from(vec![VERSION]), BinaryArray::from_vec(vec![&bytes]));
-        let row = Changes { columns: vec![Arc::new(version), Arc::new(bundles)], weights: vec![1].into() };
+        let bytes = postcard::to_stdvec(self).expect("writing to memory");
+        let (version, contents) = (Int64Array::from(vec![VERSION]), BinaryArray::from_vec(vec![&bytes]));
+        let row = Changes { columns: vec![Arc::new(version), Arc::new(contents)], weights: vec![1].into() };
         Block::pack(&Sorted::trusted(vec![0], row))
     }
 
     pub fn unpack(block: Block) -> Result<Self> {
         let row = Block::merge(&LAYOUT, &[block]);
-        let [version, bundles] = &row.changes().columns[..] else { return Err(malformed()) };
+        let [version, contents] = &row.changes().columns[..] else { return Err(malformed()) };
         if version.as_primitive::<Int64Type>().values() != &[VERSION] {
             return Err(malformed());
         }
-        postcard::from_bytes(bundles.as_binary::<i32>().value(0)).map(Self::new).map_err(|_| malformed())
+        postcard::from_bytes(contents.as_binary::<i32>().value(0)).map_err(|_| malformed())
     }
 
     /// One arrangement's rows in the `kept` partitions, as a run in memory. All who share these contents keep the same ones.
@@ -102,19 +114,29 @@ impl Contents {
             places.values_mut().for_each(Vec::dedup);
             places
         });
-        let bundles = places.get(&id).into_iter().flatten().map(|&place| &self.bundles[place as usize]);
-        let run = run_within(Bundle::extract(bundles, id, layout), kept);
+        let extract = |places: &Vec<u32>| {
+            Block::pack(&Bundle::extract(places.iter().map(|&place| &self.bundles[place as usize]), id, layout))
+        };
+        let blocks = Vec::from_iter(self.blocks_of(id).cloned().chain(places.get(&id).map(extract)));
+        let run = match &blocks[..] {
+            [only] => run_within(only, layout, kept),
+            _ => run_within(&Block::pack(&Block::merge(layout, &blocks)), layout, kept),
+        };
         self.runs.lock().entry(id).or_insert(run).clone()
     }
 }
 
-/// Those of some `rows` that lie in the `kept` partitions, or else all, as a run in memory; unless there are none.
-pub(crate) fn run_within(rows: Sorted, kept: Option<&BTreeSet<Partition>>) -> Option<Arc<Run>> {
-    let is_kept = |kept: &BTreeSet<_>| BooleanArray::from_iter(rows.partitions().iter().map(|it| kept.contains(it)));
-    let rows = kept.map(is_kept).map_or(rows.clone(), |is_kept| rows.filter(&is_kept));
-    (!rows.is_empty()).then(|| Arc::new(Run::in_memory(Block::pack(&rows))))
+/// The rows of a `block` that count, as a run in memory, unless there are none. If any partitions are `kept`, only those count.
+pub(crate) fn run_within(block: &Block, layout: &Layout, kept: Option<&BTreeSet<Partition>>) -> Option<Arc<Run>> {
+    let is_kept = |partition: &Partition| layout.is_replicated() || kept.is_none_or(|kept| kept.contains(partition));
+    let mut block = Cow::Borrowed(block);
+    if !block.partitions().all(|(partition, _)| is_kept(&partition)) {
+        let rows = Block::merge(layout, std::slice::from_ref(&block));
+        block = Cow::Owned(Block::pack(&rows.filter(&BooleanArray::from_iter(rows.partitions().iter().map(is_kept)))));
+    }
+    (block.rows() > 0).then(|| Arc::new(Run::in_memory(block.into_owned())))
 }
 
 pub(crate) fn malformed() -> seamline_core::Error {
-    SqlState::CORRUPT.error("a record of the bundle log is malformed")
+    SqlState::CORRUPT.error("a record of the WAL is malformed")
 }

@@ -99,10 +99,10 @@ impl Audit {
         let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
         Mark::LongBacklogCommitted.hit_if(backlogs().any(|epochs| epochs.len() > 12));
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values()).map(Arc::as_ref);
-        let logs = Vec::from_iter(manifests.iter().map(|manifest| manifest.log_runs()));
-        Mark::BundlesLogged.hit_if(logs.iter().any(|log| !log.is_blank()));
+        let logs = Vec::from_iter(manifests.iter().map(|manifest| manifest.wal_runs()));
+        Mark::WalCommitted.hit_if(logs.iter().any(|log| !log.is_blank()));
         let is_inherited = |object: ObjectName| object.generation < commit.generation;
-        Mark::BundleLogInherited.hit_if(logs.iter().flat_map(Trace::objects).any(is_inherited));
+        Mark::WalInherited.hit_if(logs.iter().flat_map(Trace::objects).any(is_inherited));
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace)).chain(&logs);
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let bases = manifests.iter().flat_map(|manifest| &manifest.bases).map(|base| base.object);
@@ -228,7 +228,7 @@ impl Audit {
     ) -> Vec<Changes> {
         let part = |(member, manifest): (usize, &Arc<Manifest>)| {
             let store = &self.host.store;
-            let trace_of = |id| at_once(manifest.trace(store, id)).expect("a commit's bundle log");
+            let trace_of = |id| at_once(manifest.trace(store, id)).expect("a commit's WAL");
             let is_pending = index == 0 && trace_of(pending_of(relation)).is_some();
             let finalizer = is_pending.then(|| Finalizer::of(catalog, relation).expect("a view of totals"));
             let totals = |it: &Arc<Finalizer>| at_once(it.totals_in(store, manifest, relation)).expect("its totals");

@@ -26,9 +26,9 @@ pub(super) struct Delta {
     pub traces: Vec<(TraceId, Option<TraceEdit>)>,
     /// The same for histories.
     pub histories: Vec<(ArrangementId, Option<HistoryEdit>)>,
-    /// The records that have come to the bundle log, and those that have gone.
+    /// The records that have come to the WAL, and those that have gone.
     #[serde(default)]
-    pub log: Edit<Arc<Record>>,
+    pub wal: Edit<Arc<Record>>,
     /// All large merges that are under way.
     pub merges: Vec<(ArrangementId, Merge)>,
     /// The scan positions, if they have changed.

@@ -34,11 +34,11 @@ use crate::{ArrangementId, Bucket, Trace};
 /// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The runs of the arrangements that have any, or have rows in the `log`. [`Self::trace`] gives an arrangement whole.
+    /// The runs of the arrangements that have any, or have rows in the `wal`. [`Self::trace`] gives an arrangement whole.
     pub traces: BTreeMap<ArrangementId, Arc<Trace>>,
-    /// The records of the bundle log.
+    /// The records of the WAL.
     #[serde(skip)]
-    pub(crate) log: Vec<Arc<Record>>,
+    pub(crate) wal: Vec<Arc<Record>>,
     /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
     pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
     /// For those that have subscribers, the commits that their backlogs fall into.
@@ -64,19 +64,19 @@ impl Manifest {
         self.backlogs.retain(|id, _| stays(id));
         self.histories.retain(|id, _| stays(id));
         self.merges.retain(|(id, _)| stays(id));
-        self.log.iter_mut().for_each(|record| Arc::make_mut(record).ids.retain(stays));
+        self.wal.iter_mut().for_each(|record| Arc::make_mut(record).ids.retain(stays));
         self
     }
 
-    /// The runs that the records of its bundle log are stored as.
-    pub fn log_runs(&self) -> Trace {
-        Trace::new(record::LAYOUT.clone(), self.log.iter().map(|record| record.run.clone()).collect())
+    /// The runs that the records of its WAL are stored as.
+    pub fn wal_runs(&self) -> Trace {
+        Trace::new(record::LAYOUT.clone(), self.wal.iter().map(|record| record.run.clone()).collect())
     }
 
     /// Each arrangement with its stored rows, and the bytes that they take up in the bucket. Those that a record names share it equally.
     pub fn sizes(&self) -> impl Iterator<Item = (ArrangementId, u64, u64)> {
         self.traces.iter().map(|(&id, trace)| {
-            let records = self.log.iter().filter(|record| record.names(id));
+            let records = self.wal.iter().filter(|record| record.names(id));
             records.fold((id, trace.stored_rows(), trace.bytes_in_bucket()), |(id, rows, bytes), record| {
                 (id, rows + record.typical.rows, bytes + record.run.packed_bytes() / record.ids.len() as u64)
             })

@@ -116,7 +116,7 @@ fn replay(chain: &[Arc<Delta>]) -> Option<(Manifest, &Outlines)> {
                 manifest.histories.insert(*id, edit.apply(old)?);
             }
         }
-        manifest.log = delta.log.apply(manifest.log)?;
+        manifest.wal = delta.wal.apply(manifest.wal)?;
         manifest.scans = delta.scans.clone().unwrap_or(manifest.scans);
     }
     Some((manifest, outlines?))

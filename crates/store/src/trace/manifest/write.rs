@@ -47,7 +47,7 @@ struct Link {
 struct Outline {
     traces: BTreeMap<TraceId, Arc<TraceOutline>>,
     histories: BTreeMap<ArrangementId, History>,
-    log: Vec<Weak<Record>>,
+    wal: Vec<Weak<Record>>,
     scans: Bytes,
 }
 
@@ -78,8 +78,8 @@ impl ManifestWriter {
     pub fn unchanged(&self, manifest: &Manifest, is_newest: impl Fn(ObjectName) -> bool) -> Option<Extent> {
         let last = self.chain.last().filter(|last| is_newest(last.delta.object))?;
         let (delta, _) = last.outline.diff(manifest);
-        let Delta { traces, histories, log, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
-        let has_same_rows = traces.is_empty() && log.is_empty();
+        let Delta { traces, histories, wal, merges, scans, bases: _, layouts: _, replayed: _ } = delta;
+        let has_same_rows = traces.is_empty() && wal.is_empty();
         (has_same_rows && histories.is_empty() && merges.is_empty() && scans.is_none()).then_some(last.delta)
     }
 
@@ -155,10 +155,10 @@ impl Outline {
         }
         delta.histories.extend(self.histories.keys().filter(|id| !histories.contains_key(id)).map(|&id| (id, None)));
 
-        let log = Vec::from_iter(manifest.log.iter().map(Arc::downgrade));
-        let [old, new] = [&self.log, &log].map(|records| Vec::from_iter(records.iter().map(Weak::as_ptr)));
-        delta.log = Edit::between(&old, &new, |at| manifest.log[at].clone());
-        (delta, Self { traces, histories, log, scans: manifest.scans.clone() })
+        let wal = Vec::from_iter(manifest.wal.iter().map(Arc::downgrade));
+        let [old, new] = [&self.wal, &wal].map(|records| Vec::from_iter(records.iter().map(Weak::as_ptr)));
+        delta.wal = Edit::between(&old, &new, |at| manifest.wal[at].clone());
+        (delta, Self { traces, histories, wal, scans: manifest.scans.clone() })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The bundle log through commits, folds, moves and damage, against a plain map.
+//! The WAL through commits, folds, moves and damage, against a plain map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
 use seamline_core::{Changes, Epoch, Generation, Partition, RelationId, Result, Upload};
 use seamline_store::{
-    ArrangementId, Bucket, Bundle, Bundler, Cut, Grouping, Key, Layout, LogSizes, Sizes, State, Store, Trace,
+    ArrangementId, Block, Bucket, Bundle, Bundler, Cut, Grouping, Key, Layout, Sizes, Sorted, State, Store, Trace,
+    WalSizes,
 };
 use tokio::runtime::Handle;
 
@@ -31,8 +32,8 @@ fn layout() -> Layout {
     Layout::new(vec![DataType::Int64], &[0], &[]).with_sums([SUM])
 }
 
-fn worker(store: &Store, generation: u64, log: LogSizes) -> State {
-    let (sizes, here) = (Sizes { log, ..Sizes::default() }, Handle::current());
+fn worker(store: &Store, generation: u64, wal: WalSizes) -> State {
+    let (sizes, here) = (Sizes { wal: WalSizes { min_arrangements: 4, ..wal }, ..Sizes::default() }, Handle::current());
     let mut state = State::new(store.clone(), (Generation(generation), 0), sizes, &here, &here);
     (0..VIEWS).for_each(|view| state.create(id(view), Arc::new(layout())));
     state
@@ -66,7 +67,17 @@ fn change(rng: &mut StdRng, state: &mut State, model: &mut Model, views: impl It
         bundles.extend(bundler.finish(id(0)).into_iter().map(|(_, bundle)| bundle));
     }
     let tallies = Bundle::tally(&bundles);
-    state.log(Epoch::default(), bundles, tallies);
+    // Every third view gets a block too, and so does one that the bundles may lack.
+    let mut blocks = Vec::new();
+    for view in views.clone().step_by(3).chain(views.last().map(|view| view | 1)) {
+        let (key, sum) = (rng.random_range(0..300), rng.random_range(1..9));
+        let sums = Decimal128Array::from(vec![sum]).with_data_type(SUM);
+        let row =
+            Changes { columns: vec![Arc::new(Int64Array::from(vec![key])), Arc::new(sums)], weights: vec![1].into() };
+        blocks.push((id(view), Block::pack(&Sorted::new(&layout(), &row, PARTITIONS))));
+        add(model.entry(id(view)).or_default(), key, (1, sum));
+    }
+    state.log(Epoch::default(), (bundles, tallies), blocks);
 }
 
 async fn totals(store: &Store, trace: Option<Trace>) -> Result<Totals> {
@@ -93,7 +104,7 @@ async fn check(bucket: &Bucket, upload: &Upload, model: &Model) {
         let expected = model.get(&id(view)).cloned().unwrap_or_default();
         assert_eq!(committed(&reader, upload, view).await.unwrap(), expected, "view {view}");
     }
-    let logged = reader.manifest(upload.manifest).await.unwrap().log_runs();
+    let logged = reader.manifest(upload.manifest).await.unwrap().wal_runs();
     assert!(logged.objects().all(|object| upload.held.contains(&object)), "a record is left to the collector");
 }
 
@@ -114,7 +125,7 @@ async fn each_commit_has_just_its_own_epochs_however_folds_and_replacements_fall
         let slow = ThrottleConfig { wait_put_per_call: Duration::from_millis(30), ..ThrottleConfig::default() };
         let bucket = Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)));
         let (store, rng) = (Store::new(bucket.clone(), None).unwrap(), &mut StdRng::seed_from_u64(seed));
-        let mut state = worker(&store, 1, LogSizes { commits: 1 + seed as usize % 4, ..LogSizes::default() });
+        let mut state = worker(&store, 1, WalSizes { commits: 1 + seed as usize % 4, ..WalSizes::default() });
         let (mut model, mut uploads) = (Model::new(), Vec::new());
         for _ in 0..60 {
             let [from, to] = [0..VIEWS / 2, VIEWS / 2..VIEWS].map(|views| id(rng.random_range(views)));
@@ -157,15 +168,15 @@ async fn each_commit_has_just_its_own_epochs_however_folds_and_replacements_fall
 #[tokio::test(start_paused = true)]
 async fn commits_store_no_run_for_an_arrangement_until_a_fold_stores_one_for_them_all() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let (mut state, mut model) = (worker(&store, 1, LogSizes::default()), Model::new());
+    let (mut state, mut model) = (worker(&store, 1, WalSizes::default()), Model::new());
     let (rng, mut objects) = (&mut StdRng::seed_from_u64(0), BTreeSet::new());
     // The last three change nothing, and the log is folded all the same.
-    for number in 0..LogSizes::default().commits {
+    for number in 0..WalSizes::default().commits {
         (number < 5).then(|| change(rng, &mut state, &mut model, 0..VIEWS));
         let manifest = store.manifest(commit(&mut state).await.manifest).await.unwrap();
         assert!(manifest.traces.values().all(|trace| trace.is_blank()));
         assert!(manifest.sizes().all(|(_, rows, bytes)| rows > 0 && bytes > 0));
-        objects.extend(manifest.log_runs().objects());
+        objects.extend(manifest.wal_runs().objects());
     }
     assert_eq!((objects.len(), state.most_runs()), (5, 1));
     let upload = commit(&mut state).await;
@@ -176,71 +187,71 @@ async fn commits_store_no_run_for_an_arrangement_until_a_fold_stores_one_for_the
 #[tokio::test(start_paused = true)]
 async fn a_log_is_folded_early_once_it_is_half_full_and_takes_nothing_when_full() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let mut state = worker(&store, 1, LogSizes { bytes: 100_000, ..LogSizes::default() });
+    let mut state = worker(&store, 1, WalSizes { bytes: 100_000, ..WalSizes::default() });
     let (rng, mut model) = (&mut StdRng::seed_from_u64(0), Model::new());
-    assert!(!state.log_takes(LogSizes::default().min_arrangements - 1, 0));
+    assert!(!state.wal_takes(3, 0));
     let epochs = (0..100).take_while(|_| {
         change(rng, &mut state, &mut model, 0..VIEWS);
-        state.log_takes(VIEWS as usize, 1)
+        state.wal_takes(VIEWS as usize, 1)
     });
     assert!((2..30).contains(&epochs.count()));
     assert!(!state.may_log(id(0), Default::default()), "one arrangement has more than its share");
     commit(&mut state).await;
-    assert!(state.log_takes(VIEWS as usize, 100_000) && state.may_log(id(0), Default::default()));
+    assert!(state.wal_takes(VIEWS as usize, 100_000) && state.may_log(id(0), Default::default()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_record_follows_its_partitions_through_several_owners() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let (mut state, mut model) = (worker(&store, 1, LogSizes::default()), Model::new());
+    let (mut state, mut model) = (worker(&store, 1, WalSizes::default()), Model::new());
     change(&mut StdRng::seed_from_u64(0), &mut state, &mut model, 0..VIEWS);
     let whole = store.manifest(commit(&mut state).await.manifest).await.unwrap();
-    let mut united = worker(&store, 9, LogSizes::default());
+    let mut united = worker(&store, 9, WalSizes::default());
     for (generation, part) in [(2, BTreeSet::from([0, 3])), (3, BTreeSet::from([1, 2]))] {
-        let mut owner = worker(&store, generation, LogSizes::default());
+        let mut owner = worker(&store, generation, WalSizes::default());
         owner.adopt(&whole, &part, &all_partitions());
-        owner.read_log().await.unwrap();
+        owner.read_wal().await.unwrap();
         united.adopt(&store.manifest(commit(&mut owner).await.manifest).await.unwrap(), &part, &part);
     }
-    united.read_log().await.unwrap();
-    for _ in 0..LogSizes::default().commits + 1 {
+    united.read_wal().await.unwrap();
+    for _ in 0..WalSizes::default().commits + 1 {
         assert_eq!(totals(&store, Some(united.trace(id(1)))).await.unwrap(), model[&id(1)]);
         check(store.bucket(), &commit(&mut united).await, &model).await;
     }
-    assert!(store.manifest(commit(&mut united).await.manifest).await.unwrap().log_runs().is_blank());
+    assert!(store.manifest(commit(&mut united).await.manifest).await.unwrap().wal_runs().is_blank());
 }
 
 #[tokio::test]
 async fn a_lost_record_fails_only_its_own_arrangements_and_only_until_it_is_put_back() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Store::new(Bucket::open(folder.path().to_str().unwrap()).unwrap(), None).unwrap();
-    let (store, sizes) = (open(), LogSizes { commits: 3, ..LogSizes::default() });
+    let (store, sizes) = (open(), WalSizes { commits: 3, ..WalSizes::default() });
     let (mut state, mut model, rng) = (worker(&store, 1, sizes), Model::new(), &mut StdRng::seed_from_u64(0));
-    change(rng, &mut state, &mut model, 0..5);
+    change(rng, &mut state, &mut model, 0..4);
     let first = store.manifest(commit(&mut state).await.manifest).await.unwrap();
     change(rng, &mut state, &mut model, 3..VIEWS);
     let upload = commit(&mut state).await;
     drop(state);
-    let file = folder.path().join(format!("objects/{}", first.log_runs().objects().next().unwrap()));
+    let file = folder.path().join(format!("objects/{}", first.wal_runs().objects().next().unwrap()));
     let bytes = std::fs::read(&file).unwrap();
     std::fs::remove_file(&file).unwrap();
 
     let store = open();
     let mut state = worker(&store, 2, sizes);
     state.adopt(&store.manifest(upload.manifest).await.unwrap(), &all_partitions(), &all_partitions());
-    state.read_log().await.unwrap();
+    state.read_wal().await.unwrap();
     for _ in 0..2 * sizes.commits {
         change(rng, &mut state, &mut model, 0..VIEWS);
         let upload = commit(&mut state).await;
-        assert!(committed(&store, &upload, 4).await.unwrap_err().is_damage());
-        assert!(totals(&store, Some(state.trace(id(4)))).await.unwrap_err().is_damage());
+        assert!(committed(&store, &upload, 3).await.unwrap_err().is_damage());
+        assert!(totals(&store, Some(state.trace(id(3)))).await.unwrap_err().is_damage());
         assert_eq!(committed(&store, &upload, 5).await.unwrap(), model[&id(5)]);
     }
 
     std::fs::write(&file, bytes).unwrap();
-    while !store.manifest(commit(&mut state).await.manifest).await.unwrap().log_runs().is_blank() {}
+    while !store.manifest(commit(&mut state).await.manifest).await.unwrap().wal_runs().is_blank() {}
     check(store.bucket(), &commit(&mut state).await, &model).await;
-    assert_eq!(totals(&store, Some(state.trace(id(4)))).await.unwrap(), model[&id(4)]);
+    assert_eq!(totals(&store, Some(state.trace(id(3)))).await.unwrap(), model[&id(3)]);
 }
 
 /// Records outlive an upgrade, so this changes only with the version of their encoding.
@@ -260,5 +271,5 @@ fn a_bundle_is_stored_as_it_always_was() {
         let [((), bundle)] = &bundler.finish(id(0))[..] else { panic!("one owner") };
         stored.extend(postcard::to_stdvec(bundle).unwrap());
     }
-    assert_eq!(crc32fast::hash(&stored), 0);
+    assert_eq!(crc32fast::hash(&stored), 3_847_918_682);
 }

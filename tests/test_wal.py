@@ -1,4 +1,4 @@
-"""Many views that share a table, whose changes go to the bundle log before they become runs. Only their cost may show that."""
+"""Many views that share a table, whose changes go to the WAL before they become runs. Only their cost may show that."""
 
 from collections import Counter
 
@@ -9,16 +9,17 @@ from harness import until
 from harness.cluster import seamline
 
 SHAPES = [
-    "SELECT g, name, count(*) AS n, sum(x) AS total FROM t WHERE x >= {} GROUP BY g, name",
+    "SELECT g, name, count(*) AS n, sum(x) AS total FROM t WHERE x <> {} GROUP BY g, name",
     "SELECT g, count(x) AS n, sum(big)::bigint AS total FROM t WHERE x <> {} GROUP BY g",
-    "SELECT k, name, x FROM t WHERE x = {}",
+    "SELECT k, name, x FROM t WHERE x <> {}",
+    "SELECT g, min(x), count(DISTINCT name) FROM t WHERE k <> {} GROUP BY g",
 ]
-VIEWS = {f"v{shape}_{bound}": query.format(bound) for shape, query in enumerate(SHAPES) for bound in range(1, 9)}
+VIEWS = {f"v{shape}_{bound}": query.format(bound) for shape, query in enumerate(SHAPES) for bound in range(1, 25)}
 
 
 @pytest.fixture
 def cluster(launch):
-    cluster = launch(workers=2)
+    cluster = launch(workers=2, environment={"SEAMLINE_LOG": "info,seamline_store::state::wal=debug"})
     cluster.sql("CREATE TABLE t (k int PRIMARY KEY, g int, name text, x int, big bigint)")
     for name, query in VIEWS.items():
         cluster.create_view(name, query)
@@ -48,7 +49,7 @@ def test_views_are_exact_through_folds_a_crash_a_join_and_a_backup(launch, clust
         assert_exact(cluster)
         by_key = "SELECT total FROM {} WHERE g = 8"
         assert cluster.sql(by_key.format("v1_1")) == cluster.sql(by_key.format(f"({VIEWS['v1_1']}) v"))
-    assert cluster.logged("folded the bundle log")
+    assert cluster.logged("folded the write-ahead log")
 
     churn(cluster, 4)
     cluster.kill()
@@ -91,8 +92,8 @@ def test_a_sum_that_overflows_in_the_log_fails_reads_of_other_groups_too(cluster
             cluster.kill()
             cluster.start()
         assert cluster.value(other) == 1
-        cluster.sql(f"INSERT INTO t SELECT {k} * 100 + i, 1, CASE i WHEN 0 THEN 9 END, {2**60} FROM generate_series(0, 0) i")
+        cluster.sql(f"INSERT INTO t (k, g, x, big) VALUES ({k}, 1, 99, {2**60})")
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         cluster.sql(other)
-    cluster.sql("DELETE FROM t WHERE k = 100")
+    cluster.sql("DELETE FROM t WHERE k = 1")
     assert sorted(cluster.sql("SELECT g, total FROM v1_1")) == [(1, 7 * 2**60), (2, 1)]
