@@ -25,6 +25,9 @@ use crate::trace::record::{self, Contents, Record, run_within};
 use crate::trace::run::{Place, Run};
 use crate::{ArrangementId, Block, Bundle, Key, Layout, Tally, Trace, retry};
 
+/// The largest block that is logged, in packed bytes, if a flush wouldn't cut it either. The rows of a larger one cost more than a run
+/// does, so they would gain little, and would have the log folded early.
+const MAX_BLOCK_BYTES: usize = 4 << 10;
 /// One arrangement may have the log's bytes over this in it, unpacked. That bounds what a read of it unpacks.
 const ARRANGEMENT_DIVISOR: u64 = 32;
 /// How many arrangements a fold unpacks before it writes them, which bounds its memory to the log's bytes.
@@ -166,11 +169,12 @@ impl State {
             self.append(id, epoch, Block::pack(&rows));
         }
 
+        let max_block_bytes = MAX_BLOCK_BYTES.min(2 * self.shared.objects.sizes.packed_block_bytes);
         let (mut small, mut bytes) = (Vec::new(), Bundle::bytes_of(&bundles));
         blocks.retain(|(id, block)| {
             let arrangement = self.arrangement(*id);
             let tally = Tally::of(block, &arrangement.layout);
-            let is_small = block.rows() > 0 && block.bytes().len() <= 2 * self.shared.objects.sizes.packed_block_bytes;
+            let is_small = block.rows() > 0 && block.bytes().len() <= max_block_bytes;
             let is_logged = is_small && self.has_room(*id, &arrangement, tally);
             small.extend(is_logged.then(|| (*id, block.clone(), tally)));
             !is_logged
