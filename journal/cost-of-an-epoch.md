@@ -32,7 +32,7 @@ at 2M rows, and *diverse* the same with `--variant diverse` at 1M. The last two 
 | --- | --- | --- |
 | Hash tables for hot state | at most the lookups: 7 to 23% | Sums [look nothing up](pending-totals.md) already, and top-Ns have [cut-offs](fused-flows.md). Most other keys are seen once. |
 | A write-ahead log of each commit's small blocks, with a run for each arrangement only every eighth commit | about 20% of a small epoch, by an estimate | Each view still has a block, and readers of a manifest must still make runs of them. |
-| Store the bundles themselves as that log, and take them apart only to merge or to read | about a third of a small epoch, and 15% of a change, by an estimate | It is the only one that removes a view's objects. But a read by key would unpack the keys of several commits, and recovery, trailing, settling and the blame for damage each need a second path. Not built. |
+| Store the bundles themselves as that log, and take them apart only to merge or to read | about a third of a small epoch, and 15% of a change, by an estimate | It is the only one that removes a view's objects. But a read by key would unpack the keys of several commits, and recovery, trailing, settling and the blame for damage each need a second path. [Built later](write-ahead-log.md). |
 | **Keep the runs, and stop visiting what hasn't changed** | see below | |
 
 ## What was built

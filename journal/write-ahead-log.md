@@ -38,8 +38,39 @@ Three things needed care:
 
 ## Measured
 
-FIGURES
+Incremental release builds of `b02f6ae4` and of each step, on four cores of a very crowded machine. Each figure is one run, and times vary by about a tenth between runs.
+All runs of `seamline bench` were exact.
+
+| | before | bundles | and blocks of up to 60 KiB | goal |
+| --- | --: | --: | --: | --: |
+| ms for a data epoch of 1,000 rows, on each of 6 workers, with its commit | 148, 161 | 108 | 113 | 60 |
+| of those, in the threads of flushes, merges and second homes | 70, 77 | 42 | 32 | |
+| in the epochs' threads | 71, 75 | 61 | 77 | |
+| kB of manifest for it | 259, 263 | 104 | 41 | |
+| µs a change, steady | 33.7 | 30.5 | 31.3 | 15 |
+| bytes a change, steady | 543 | 464 | 512 | 400 |
+| µs a change, `--variant diverse --rows 2000000` | 55.5 | | 54.3 | 35 |
+| bytes a change there | 1,044 | | 1,096 | |
+
+The small epochs are the mean of 16, so they include two folds. The first figure of each pair ran beside the column for bundles, and the second when the machine was as crowded as for the last column.
+
+**Blocks of up to 60 KiB saved runs, but cost bytes.** The likely cause is that they fill the log, which is then folded after fewer commits, and that adds a rewrite. So the limit is now 4 KiB.
+That keeps the blocks of a small epoch, and leaves most of a large one's out. **It was not measured.**
 
 ## Wrong guesses, and what is left
 
-LEFT
+- **The log was to take a third off a small epoch and 15% off a change.** It took about 30% and under 10%. Folds sort and pack the same rows, only later.
+- **Reads pay a little.** Unpacking the benchmark's own reads from records takes 0.8% of all processor time. A load that reads every view at every commit was not measured.
+- **Both goals are still missed.** In a small epoch, 56% of the time is now in the epochs' threads:
+
+| % of a small epoch | |
+| --- | --: |
+| the operators and output of the 117 views that keep state, each in tasks of its own | 17 |
+| the epoch's own task, which is serial: accounts, tallies and decisions for each view | 9 |
+| fused filters and sums, at about 10 µs for each view | 8 |
+| links between workers | 11 |
+| folds and merges, of which looking for due ones is 2 | 11 |
+| second homes | 8 |
+
+- **In the steady load, the threads that serve clients, peers and the leader take 10 µs** of the 15 that a change may cost. Lookups take 4 to 6 more, mostly in cache misses.
+- The next step of the same kind is to fuse the later stages of distinct counts, top-Ns and minimums, so that views with one key look it up together.

@@ -49,7 +49,7 @@ def test_views_are_exact_through_folds_a_crash_a_join_and_a_backup(launch, clust
         assert_exact(cluster)
         by_key = "SELECT total FROM {} WHERE g = 8"
         assert cluster.sql(by_key.format("v1_1")) == cluster.sql(by_key.format(f"({VIEWS['v1_1']}) v"))
-    assert cluster.logged("folded the write-ahead log")
+    until(lambda: cluster.logged("folded the write-ahead log"), "a fold")
 
     churn(cluster, 4)
     cluster.kill()
@@ -92,8 +92,10 @@ def test_a_sum_that_overflows_in_the_log_fails_reads_of_other_groups_too(cluster
             cluster.kill()
             cluster.start()
         assert cluster.value(other) == 1
-        cluster.sql(f"INSERT INTO t (k, g, x, big) VALUES ({k}, 1, 99, {2**60})")
+        # The other rows make every view change on both workers.
+        others = f"SELECT {k} * 100 + i, i, 99, 0 FROM generate_series(3, 50) i"
+        cluster.sql(f"INSERT INTO t (k, g, x, big) SELECT {k}, 1, 99, {2**60} UNION ALL {others}")
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         cluster.sql(other)
     cluster.sql("DELETE FROM t WHERE k = 1")
-    assert sorted(cluster.sql("SELECT g, total FROM v1_1")) == [(1, 7 * 2**60), (2, 1)]
+    assert sorted(cluster.sql("SELECT g, total FROM v1_1 WHERE g < 3")) == [(1, 7 * 2**60), (2, 1)]
