@@ -5,6 +5,7 @@
 
 mod access;
 mod backup;
+mod block_pool;
 mod demo;
 mod flags;
 mod init;

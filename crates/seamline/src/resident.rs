@@ -15,6 +15,8 @@ use anyhow::Result;
 use seamline_core::memory::{self, Holder};
 use seamline_store::Store;
 
+use crate::block_pool::BlockPool;
+
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
 /// The same while the process is far below its memory. A backfill's next stage then reuses what the last has freed, where the
@@ -41,7 +43,11 @@ const LARGE_BLOCK_BYTES: usize = 64 << 10;
 const LOOKS_PER_MEMORY: u64 = 64;
 /// The share of the memory, as a divisor, by which the ledger acts early. Work goes on growing until it has given way.
 const MARGIN_PART: u64 = 16;
+/// The share of the memory, as a divisor, that the [`POOL`] may keep. Twice as much saves few more page faults.
+const POOL_PART: u64 = 32;
 
+/// The freed blocks that a small worker keeps, where the allocator would keep none.
+pub static POOL: BlockPool = BlockPool::new();
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// The bytes of the large blocks that have been allocated since one of them led to a look.
 static UNSEEN_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -78,6 +84,7 @@ impl Watch {
             stop_keeping();
         }
         if bytes > high_water(self.memory_bytes) {
+            POOL.resize(0);
             // Only the watcher may shrink the cache, as this thread may hold one of its locks.
             self.watcher.unpark();
         }
@@ -99,6 +106,12 @@ fn resident_bytes(statm: &File) -> Option<u64> {
 /// mark: threads place their pages of small blocks in what was kept, and each then stays resident as a whole, however empty it is.
 fn reuse_mark(memory_bytes: u64) -> u64 {
     high_water(memory_bytes).min(memory_bytes.saturating_sub(BURST_BYTES))
+}
+
+/// The bound of the [`POOL`] while the process is below its high-water mark, in bytes. Only a small worker has one, as on any other
+/// the allocator keeps freed memory up to that mark.
+fn pool_bytes(memory_bytes: u64) -> usize {
+    if reuse_mark(memory_bytes) < high_water(memory_bytes) { (memory_bytes / POOL_PART) as usize } else { 0 }
 }
 
 /// The resident size above which all threads [trim their heaps](trim_heap), in bytes.
@@ -193,6 +206,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             } else {
                 set_purge_delay(if last_tight.is_some() { PURGE_DELAY } else { AMPLE_PURGE_DELAY });
             }
+            POOL.resize(if bytes > high_water { 0 } else { pool_bytes(memory_bytes) });
             if bytes > high_water {
                 SHORTAGES.fetch_add(1, Relaxed);
                 trim_heap();

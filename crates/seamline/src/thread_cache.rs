@@ -9,7 +9,7 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 
-use crate::resident::before_allocating;
+use crate::resident::{POOL, before_allocating};
 
 /// The largest block that is cached, in bytes.
 const MAX_BLOCK_BYTES: usize = 512;
@@ -100,19 +100,33 @@ impl Class {
     }
 }
 
+/// A block from the [`POOL`], or else the layout to ask mimalloc for.
+#[inline]
+fn from_pool(mut layout: Layout) -> Result<*mut u8, Layout> {
+    if POOL.serves(layout.size()) {
+        match POOL.take(layout) {
+            Ok(block) => return Ok(block.as_ptr()),
+            Err(rounded) => layout = rounded,
+        }
+    }
+    before_allocating(layout.size());
+    Err(layout)
+}
+
 /// mimalloc, behind each thread's cache.
 pub struct ThreadCache;
 
-// SAFETY: a block's layout decides its class, whose own layout covers it. mimalloc sees only that one, both ways.
+// SAFETY: a block's layout decides its class, whose own layout covers it. mimalloc sees only that one, both ways;
+// but for a block of the pool, which may be larger than its layout. mimalloc finds a block's size by its address.
 unsafe impl GlobalAlloc for ThreadCache {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
         let cached = class.and_then(|class| CACHE.with(|cache| cache.lists[class.0].pop()));
-        cached.unwrap_or_else(|| {
-            before_allocating(layout.size());
+        cached.unwrap_or_else(|| match from_pool(class.map_or(layout, Class::layout)) {
+            Ok(block) => block,
             // SAFETY: as the caller promises.
-            unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) }
+            Err(layout) => unsafe { MiMalloc.alloc(layout) },
         })
     }
 
@@ -120,11 +134,10 @@ unsafe impl GlobalAlloc for ThreadCache {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as the caller promises.
         unsafe {
-            if Class::of(layout).is_none() {
-                before_allocating(layout.size());
-                return MiMalloc.alloc_zeroed(layout);
-            }
-            let block = self.alloc(layout);
+            let block = match Class::of(layout).map_or_else(|| from_pool(layout), |_| Ok(self.alloc(layout))) {
+                Ok(block) => block,
+                Err(layout) => return MiMalloc.alloc_zeroed(layout),
+            };
             if !block.is_null() {
                 block.write_bytes(0, layout.size());
             }
@@ -136,7 +149,9 @@ unsafe impl GlobalAlloc for ThreadCache {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as the caller promises.
         unsafe {
-            let Some(class) = Class::of(layout) else { return MiMalloc.dealloc(block, layout) };
+            let Some(class) = Class::of(layout) else {
+                return if POOL.serves(layout.size()) { POOL.put(block) } else { MiMalloc.dealloc(block, layout) };
+            };
             CACHE.with(|cache| {
                 if cache.lists[class.0].len.get() < cache.max_blocks.get() {
                     return cache.lists[class.0].push(block);
@@ -155,11 +170,11 @@ unsafe impl GlobalAlloc for ThreadCache {
         unsafe {
             let resized = Layout::from_size_align_unchecked(size, layout.align());
             match (Class::of(layout), Class::of(resized)) {
-                (None, None) => {
+                (None, None) if !POOL.serves(size) || size < layout.size() => {
                     before_allocating(size);
                     MiMalloc.realloc(block, layout, size)
                 }
-                (old, new) if old == new => block,
+                (old @ Some(_), new) if old == new => block,
                 _ => {
                     let moved = self.alloc(resized);
                     if !moved.is_null() {
