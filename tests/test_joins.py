@@ -192,3 +192,34 @@ def test_the_planners_sample_refuses_no_view_that_fits(launch):
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM big JOIN a USING (k) WHERE md5(repeat(n::text, 10000)) < 'g'",
     )
     assert cluster.value("SELECT * FROM v") == 10_000
+
+
+def load_numbered(cluster, table, columns, rows):
+    for first in range(0, rows, 100_000):
+        cluster.sql(f"INSERT INTO {table} SELECT {columns} FROM generate_series({first}, {first + 99_999}) n")
+
+
+def test_a_small_side_that_is_too_large_for_a_hash_table_is_not_broadcast(launch):
+    query = "SELECT visits.id, note FROM visits JOIN pages ON pages.id = page"
+    for memory, is_broadcast in [("2GiB", True), ("256MiB", False)]:
+        cluster = launch(workers=1, memory=memory)
+        cluster.sql(
+            "CREATE TABLE visits (id int PRIMARY KEY, page int, n int)", "CREATE TABLE pages (id int PRIMARY KEY, note text)"
+        )
+        load_numbered(cluster, "visits", "n, n % 400000, 0", 2_500_000)
+        load_numbered(cluster, "pages", "n, left(md5(n::text), 24)", 400_000)
+        assert ("broadcast" in explain(cluster, query)) == is_broadcast
+
+
+def test_a_large_side_with_a_key_of_text_is_not_broadcast_where_one_of_integers_is(launch):
+    cluster = launch(workers=1, memory="2GiB")
+    cluster.sql(
+        "CREATE TABLE visits (id int PRIMARY KEY, page int, path text)",
+        "CREATE TABLE numbered (page int PRIMARY KEY, kind int)",
+        "CREATE TABLE named (path text PRIMARY KEY, kind int)",
+    )
+    load_numbered(cluster, "visits", "n, n % 700000, (n % 700000)::text", 3_000_000)
+    load_numbered(cluster, "numbered", "n, n % 5", 700_000)
+    load_numbered(cluster, "named", "n::text, n % 5", 700_000)
+    assert "broadcast" in explain(cluster, "SELECT id, kind FROM visits JOIN numbered USING (page)")
+    assert "broadcast" not in explain(cluster, "SELECT id, kind FROM visits JOIN named USING (path)")

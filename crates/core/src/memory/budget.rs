@@ -5,6 +5,12 @@
 //! Beyond its share, each only borrows what is free. Clients and views give that back by the [last resort](super::rule), the
 //! cache shrinks, and the others take no more than their [allowance](Holder::allowance).
 
+/// The most bytes of rows in one hash table of a broadcast join, on a worker with so much `memory`. A larger small side is searched
+/// in its runs for each row, so the planner chooses none.
+pub const fn max_broadcast_bytes(memory: usize) -> usize {
+    memory / 16
+}
+
 /// What the memory is divided among.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Holder {

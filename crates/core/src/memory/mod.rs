@@ -24,7 +24,7 @@ use std::sync::Mutex;
 pub use self::account::{Account, Rebate, Reservation, available, check_size, limit, observe, set_limit};
 pub use self::allocator::Counting;
 use self::allocator::thread_bytes;
-pub use self::budget::Holder;
+pub use self::budget::{Holder, max_broadcast_bytes};
 pub use self::headroom::Headroom;
 pub use self::queue::{Queue, Turn};
 pub use self::rule::Kind;

@@ -157,7 +157,7 @@ impl Tuning {
 
     /// The most bytes in one hash table of a broadcast join, in all those that are cached unused, or in what a shared rescan finds.
     pub(crate) fn broadcast_bytes(&self) -> usize {
-        (self.output_bytes / 16) as usize
+        seamline_core::memory::max_broadcast_bytes(self.output_bytes as usize)
     }
 
     /// About the most bytes that an ordinary step of a backfill takes: a page, its copies on the way, and its output.

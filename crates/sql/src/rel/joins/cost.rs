@@ -16,6 +16,7 @@ use std::rc::Rc;
 
 use arrow::datatypes::DataType;
 use seamline_core::catalog::Kind;
+use seamline_core::memory;
 use seamline_core::statistics::UNKNOWN_SELECTIVITY;
 
 use super::estimate::{Estimate, Scan};
@@ -32,6 +33,12 @@ const BROADCAST_ROW: f64 = 2.0;
 const TEXT_BYTES_PER_ROW: f64 = 40.0;
 /// The cost of probing a hash table for one row.
 const PROBED_ROW: f64 = 0.05;
+/// About the most rows in a hash table of strings that stays in the processor's cache.
+const CACHED_STRING_KEYS: f64 = 250_000.0;
+/// What a probe adds if it misses that cache: three times, as it has to compare the key's bytes.
+const MISSED_PROBE: f64 = 0.75;
+/// What a broadcast row takes in memory beside its text, in bytes: its key, a column or two, and its weight.
+const BROADCAST_ROW_BYTES: f64 = 24.0;
 /// The cost of one row of the scans that changes to a broadcast input will cause.
 const RESCANNED_ROW: f64 = 0.01;
 /// What fetching that row adds, once for all the joins of a scan. Only a plan in which the scan has none saves it.
@@ -201,7 +208,7 @@ impl<'a> CostModel<'a> {
                     let grouped = grouping.map_or(0.0, |(grouping, _)| grouping.row_cost * rows);
                     let text = right.text
                         * (BROADCAST_ROW * right.rows * self.planner.statistics.workers() + MERGED_ROW * rows);
-                    self.probe(&pairing, 0, left.rows, left.scan)? + tested + text + grouped
+                    self.probe(&pairing, 0, left.rows, left.scan, right.text)? + tested + text + grouped
                 }
                 JoinMethod::Reduced(side) => self.reduced(&pairing, side)?,
                 _ => return None,
@@ -325,7 +332,7 @@ impl<'a> CostModel<'a> {
             (None, Some(grouped)) if is_by_group => grouped,
             _ => return None,
         };
-        let probe = self.probe(pairing, side, probed, Some(scan))?;
+        let probe = self.probe(pairing, side, probed, Some(scan), 0.0)?;
         let share = (small.rows * self.selectivity(pairing.on, pairing.sides[1].set)).min(1.0);
         if share > MAX_REDUCED_SHARE && self.planner.broadcasts != Broadcasts::Always {
             return None;
@@ -338,8 +345,8 @@ impl<'a> CostModel<'a> {
     }
 
     /// The cost of probing some `rows` of one `side`, which come from `scan` or else must be stored first, against a
-    /// broadcast of the other side; unless either side is too large for that.
-    fn probe(&self, pairing: &Pairing, side: usize, rows: f64, scan: Option<Scan>) -> Option<f64> {
+    /// broadcast of the other side, with so much [`text`](Candidate::text); unless either side is too large for that.
+    fn probe(&self, pairing: &Pairing, side: usize, rows: f64, scan: Option<Scan>, text: f64) -> Option<f64> {
         let (statistics, broadcasts) = (self.planner.statistics, self.planner.broadcasts);
         let (probed, broadcast) = (pairing.sides[side], pairing.sides[1 - side]);
         let stored = if scan.is_some() { 0.0 } else { (1.0 + probed.text) * rows + STAGE * statistics.threads() };
@@ -347,12 +354,19 @@ impl<'a> CostModel<'a> {
         let is_key_scanned = scan.is_none() || pairing.key(side).all(is_of_scan);
         let scan = scan.unwrap_or(Scan { rows, is_of_relations: false });
         let most = if scan.is_of_relations && is_key_scanned { MAX_RESCAN_ROWS } else { MAX_PRIVATE_RESCAN_ROWS };
-        let is_fit =
-            (MIN_SCAN_ROWS..=most * statistics.threads()).contains(&scan.rows) && broadcast.rows <= MAX_BROADCAST_ROWS;
+        let bytes = broadcast.rows * (BROADCAST_ROW_BYTES + text * TEXT_BYTES_PER_ROW);
+        let is_fit = (MIN_SCAN_ROWS..=most * statistics.threads()).contains(&scan.rows)
+            && broadcast.rows <= MAX_BROADCAST_ROWS
+            && bytes <= memory::max_broadcast_bytes(memory::limit()) as f64;
         let rescan = if is_key_scanned { RESCANNED_ROW } else { GROUPED_ROW } * scan.rows;
         let is_first = !matches!(probed.join, Some((_, JoinMethod::Broadcast)));
         let rescan = rescan + if is_first { REFETCHED_ROW * scan.rows } else { 0.0 };
-        let cost = stored + BROADCAST_ROW * broadcast.rows * statistics.workers() + PROBED_ROW * rows + rescan;
+        let has_strings =
+            pairing.key(side).any(|value| matches!(value.ty.data_type(), DataType::Utf8 | DataType::Binary));
+        let missed = if has_strings { (1.0 - CACHED_STRING_KEYS / broadcast.rows).max(0.0) } else { 0.0 };
+        // A live table of that size changes all the time, and its hash table is then built again for each catch-up.
+        let built = BROADCAST_ROW * (1.0 + missed) * broadcast.rows * statistics.workers();
+        let cost = stored + built + (PROBED_ROW + MISSED_PROBE * missed) * rows + rescan;
         (broadcasts == Broadcasts::Always || broadcasts == Broadcasts::ByCost && is_fit).then_some(cost)
     }
 
