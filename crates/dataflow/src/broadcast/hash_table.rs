@@ -15,7 +15,7 @@ use super::integer_index::{IntegerIndex, NO_MATCH};
 /// no larger than the processor's cache, or than a hash table.
 const DENSE_SLOTS: u64 = 1 << 18;
 const DENSE_SLOTS_PER_ROW: u64 = 16;
-/// About the most that any other index takes for a row, beside a copy of its key.
+/// About the most that any other index of integers takes for a row, beside a copy of its key.
 const INDEX_BYTES_PER_ROW: usize = 48;
 
 pub(crate) struct HashTable {
@@ -104,7 +104,8 @@ impl HashTable {
         let (widest, filters) = (chain_bytes.into_iter().max().unwrap_or(0), key.iter().map(|_| OnceLock::new()));
         let index_bytes = match &firsts {
             Index::Dense { slots, .. } => size_of_val(&slots[..]),
-            Index::Integers(_) | Index::Bytes(..) => keys.bytes() + INDEX_BYTES_PER_ROW * keys.len(),
+            Index::Integers(_) => keys.bytes() + INDEX_BYTES_PER_ROW * keys.len(),
+            Index::Bytes(index) => index.bytes(),
         };
         let bytes = rows.bytes() + index_bytes + size_of_val(&nexts[..]);
         Self { widest, bytes, rows, firsts, nexts, is_unique, key: key.to_vec(), filters: filters.collect() }

@@ -3,13 +3,13 @@
 use std::ops::RangeInclusive;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use seamline_core::Result;
 
 use super::Comparison;
-use crate::value::rows::{Operand, decimals_fit, natives};
+use crate::value::rows::{Operand, decimals_fit};
 
 pub(super) fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<BooleanArray> {
     if let Some(holds) = with_constant(comparison, a, b) {
@@ -29,12 +29,16 @@ pub(super) fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Res
 
 /// For which of `values` the comparison holds, if `constant` is one and their type has a loop for that.
 fn with_constant(comparison: Comparison, values: &ArrayRef, constant: &ArrayRef) -> Option<BooleanBuffer> {
-    fn by_rank<T: ArrowNativeType>(
+    fn by_rank<T: ArrowNativeType, const PARTS: usize>(
         comparison: Comparison,
         [values, constant]: [&ArrayRef; 2],
-        rank: impl Fn(T) -> i64,
+        rank: impl Fn([T; PARTS]) -> i64,
     ) -> Option<BooleanBuffer> {
-        let constant = rank(natives(constant)[0]);
+        let parts = |array: &ArrayRef| {
+            let data = array.to_data();
+            ScalarBuffer::<T>::new(data.buffers()[0].clone(), data.offset() * PARTS, data.len() * PARTS)
+        };
+        let constant = rank(parts(constant).as_chunks().0[0]);
         let range = match comparison {
             Comparison::Equal | Comparison::NotEqual => constant..=constant,
             Comparison::Less => i64::MIN..=constant.checked_sub(1)?,
@@ -43,7 +47,7 @@ fn with_constant(comparison: Comparison, values: &ArrayRef, constant: &ArrayRef)
             Comparison::AtLeast => constant..=i64::MAX,
             Comparison::Same => return None,
         };
-        Some(BooleanBuffer::new(within(&natives::<T>(values), rank, range).into(), 0, values.len()))
+        Some(BooleanBuffer::new(within(parts(values).as_chunks().0, rank, range).into(), 0, values.len()))
     }
 
     if constant.len() != 1 || constant.is_null(0) || values.data_type() != constant.data_type() {
@@ -51,17 +55,18 @@ fn with_constant(comparison: Comparison, values: &ArrayRef, constant: &ArrayRef)
     }
     let both = [values, constant];
     let holds = match values.data_type() {
-        DataType::Int16 => by_rank::<i16>(comparison, both, i64::from)?,
-        DataType::Int32 | DataType::Date32 => by_rank::<i32>(comparison, both, i64::from)?,
-        DataType::Int64 | DataType::Timestamp(..) => by_rank::<i64>(comparison, both, i64::from)?,
-        // Saturating keeps each value on its side of a constant that is well within the range.
+        DataType::Int16 => by_rank(comparison, both, |[value]: [i16; 1]| value.into())?,
+        DataType::Int32 | DataType::Date32 => by_rank(comparison, both, |[value]: [i32; 1]| value.into())?,
+        DataType::Int64 | DataType::Timestamp(..) => by_rank(comparison, both, |[value]: [i64; 1]| value)?,
+        // Saturating keeps each value on its side of a constant that is well within the range. No vector holds an
+        // `i128`, so the loop is given halves.
         DataType::Decimal128(..) if decimals_fit(constant, i64::BITS - 1) => {
-            by_rank(comparison, both, |value: i128| {
-                let (high, low) = ((value >> 64) as i64, value as i64);
+            by_rank(comparison, both, |halves: [i64; 2]| {
+                let [low, high] = if cfg!(target_endian = "little") { halves } else { [halves[1], halves[0]] };
                 if high == low >> 63 { low } else { i64::MAX ^ high >> 63 }
             })?
         }
-        DataType::Float64 => by_rank(comparison, both, |bits: i64| bits ^ (bits >> 63 & i64::MAX))?,
+        DataType::Float64 => by_rank(comparison, both, |[bits]: [i64; 1]| bits ^ (bits >> 63 & i64::MAX))?,
         DataType::Utf8 if matches!(comparison, Comparison::Equal | Comparison::NotEqual) => {
             are_equal(values.as_string(), constant.as_string::<i32>().value(0).as_bytes())
         }

@@ -38,7 +38,7 @@ pub(crate) use self::pages::Paged;
 pub use self::pages::Paging;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted, unpack_to_repack};
 use crate::order::{Column, Columns, Values};
-use crate::packed::{Dictionary, Integers, Plane, StringPlanes};
+use crate::packed::{Dictionary, Integers, Plane, StringPlanes, prefetch};
 use crate::{Key, Layout, Sorted};
 
 /// The version of the footer, which is the top byte of the four that end a block.
@@ -381,6 +381,33 @@ impl Block {
         let widest = footer.strings().map(|planes| planes.longest).fold(0, usize::saturating_add);
         let is_uneven = widest / UNEVEN_FACTOR > footer.size.unpacked_bytes as usize / rows.max(1);
         Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new(), is_uneven }), None)
+    }
+
+    /// Has the processor start to fetch its decoded footer, but for the part of each column.
+    #[inline]
+    pub(crate) fn prefetch_footer(&self) {
+        prefetch(&*self.0);
+    }
+
+    /// The same for the part of one column, which says where its values lie.
+    #[inline]
+    pub(crate) fn prefetch_column_footer(&self, column: usize) {
+        let (Contents { footer, nulls, .. }, column) = self.source(column);
+        footer.columns.get(column).into_iter().for_each(prefetch);
+        nulls.get(column).into_iter().for_each(prefetch);
+    }
+
+    /// The same for a column's first values from a `row` on, and for which of those are NULL.
+    #[inline]
+    fn prefetch_values(&self, column: usize, row: usize) {
+        const ROWS: usize = 64;
+        let rows = row..self.rows().min(row + ROWS);
+        match self.values(column) {
+            Values::Packed(integers) => integers.prefetch(rows),
+            Values::PackedStrings(strings) => strings.prefetch(rows),
+            _ => {}
+        }
+        self.nulls(column).and_then(|nulls| nulls.validity().get(row / 8)).into_iter().for_each(prefetch);
     }
 
     fn nulls(&self, column: usize) -> Option<&NullBuffer> {

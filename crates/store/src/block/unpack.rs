@@ -76,7 +76,13 @@ pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option
 
 /// The same rows, without their leads. A column of strings stays dictionary-encoded where that saves work.
 pub(crate) fn unpack_encoded<L>(layout: &Layout, picks: &[Pick<L>], wanted: &[usize]) -> Changes {
+    // A block of a wide table has a few hundred rows, and getting to them takes two cache misses for each column. These overlap them.
+    let each_column = || wanted.iter().flat_map(|&column| picks.iter().map(move |pick| (column, pick)));
+    each_column().for_each(|(column, pick)| pick.block.prefetch_column_footer(column));
     let picked = Picked::new(picks);
+    for (column, pick) in each_column() {
+        pick.rows().take(1).for_each(|rows| pick.block.prefetch_values(column, rows.start));
+    }
     let column = |(column, data_type): (usize, &DataType)| match data_type {
         _ if !wanted.contains(&column) => Some(Arc::new(NullArray::new(picked.len)) as ArrayRef),
         DataType::Utf8 => picked.encoded::<Utf8Type>(column),

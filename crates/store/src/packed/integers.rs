@@ -171,6 +171,22 @@ fn unpack_by_shuffles<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert
     }
 }
 
+/// Has the processor start to fetch the first bytes of `value` into its cache.
+#[inline]
+pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    const LINE_BYTES: usize = 64;
+    const MAX_LINES: usize = 16;
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let lines = (start.addr() % LINE_BYTES + size_of_val(value)).div_ceil(LINE_BYTES);
+    for _line in (0..lines.min(MAX_LINES)).map(|line| start.wrapping_add(line * LINE_BYTES)) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has the instruction, which reads nothing.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_line, std::arch::x86_64::_MM_HINT_T0);
+        }
+    }
+}
+
 /// Packed integers, read where they lie.
 #[derive(Clone, Copy)]
 pub(crate) struct Integers<'a> {
@@ -203,16 +219,7 @@ impl Integers<'_> {
     /// Has the processor start to fetch the first bytes of some rows into its cache.
     #[inline]
     pub fn prefetch(self, rows: Range<usize>) {
-        const LINE_BYTES: usize = 64;
-        const MAX_LINES: usize = 16;
-        for _line in self.bytes[rows.start * self.bits / 8..rows.end * self.bits / 8].chunks(LINE_BYTES).take(MAX_LINES)
-        {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: every x86-64 processor has the instruction, which reads nothing.
-            unsafe {
-                std::arch::x86_64::_mm_prefetch(_line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_T0);
-            }
-        }
+        prefetch(&self.bytes[rows.start * self.bits / 8..rows.end * self.bits / 8]);
     }
 
     /// Their one value, if they are all the same.

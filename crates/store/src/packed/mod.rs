@@ -9,6 +9,6 @@ mod strings;
 
 pub(crate) use dictionary::{Dictionary, Prefix};
 pub(crate) use grid::{Grid, extremes};
-pub(crate) use integers::{Integers, Plane};
+pub(crate) use integers::{Integers, Plane, prefetch};
 pub(crate) use places::{FEW_ROWS, Places};
 pub(crate) use strings::{StringPlanes, Strings};

@@ -134,6 +134,7 @@ pub(super) fn narrow<L: Copy>(
     selective: usize,
 ) -> Option<Vec<Pick<L>>> {
     let (mut narrowed, mut tested, mut passed, mut values) = (Vec::new(), 0, 0, [0; BATCH]);
+    picks.iter().for_each(|pick| pick.block.prefetch_column_footer(column));
     let columns = Vec::from_iter(picks.iter().map(|pick| pick.block.column(SortKey::ascending(column)).values));
     for (index, Pick { block, ranges }) in picks.iter().enumerate() {
         if let Some(Values::Packed(next)) = columns.get(index + 1) {
