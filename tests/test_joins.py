@@ -204,15 +204,15 @@ def test_a_small_side_that_is_too_large_for_a_hash_table_is_not_broadcast(launch
     for memory, is_broadcast in [("2GiB", True), ("256MiB", False)]:
         cluster = launch(workers=1, memory=memory)
         cluster.sql(
-            "CREATE TABLE visits (id int PRIMARY KEY, page int, n int)", "CREATE TABLE pages (id int PRIMARY KEY, note text)"
+            "CREATE TABLE visits (id int PRIMARY KEY, page int)", "CREATE TABLE pages (id int PRIMARY KEY, note text)"
         )
-        load_numbered(cluster, "visits", "n, n % 400000, 0", 2_500_000)
+        load_numbered(cluster, "visits", "n, n % 400000", 2_500_000)
         load_numbered(cluster, "pages", "n, left(md5(n::text), 24)", 400_000)
         assert ("broadcast" in explain(cluster, query)) == is_broadcast
 
 
 def test_a_large_side_with_a_key_of_text_is_not_broadcast_where_one_of_integers_is(launch):
-    cluster = launch(workers=1, memory="2GiB")
+    cluster = launch(workers=2, memory="2GiB")
     cluster.sql(
         "CREATE TABLE visits (id int PRIMARY KEY, page int, path text)",
         "CREATE TABLE numbered (page int PRIMARY KEY, kind int)",
