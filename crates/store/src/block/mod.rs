@@ -383,13 +383,7 @@ impl Block {
         Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new(), is_uneven }), None)
     }
 
-    /// Has the processor start to fetch its decoded footer, but for the part of each column.
-    #[inline]
-    pub(crate) fn prefetch_footer(&self) {
-        prefetch(&*self.0);
-    }
-
-    /// The same for the part of one column, which says where its values lie.
+    /// Has the processor start to fetch the part of its decoded footer that says where a column's values lie.
     #[inline]
     pub(crate) fn prefetch_column_footer(&self, column: usize) {
         let (Contents { footer, nulls, .. }, column) = self.source(column);

@@ -494,9 +494,7 @@ impl Page {
 
     fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
         let mut page = Self::new(layout, range, Cut::Anywhere);
-        let mut allowed = Allowance { rows: usize::MAX, bytes: usize::MAX };
-        let all = Key::everything();
-        page.add(block.clone().padded(layout), &all.start..&all.end, |_| true, &mut allowed);
+        page.add(block.clone().padded(layout), |_| true, &mut Allowance { rows: usize::MAX, bytes: usize::MAX });
         page
     }
 
@@ -528,15 +526,14 @@ impl Page {
         let (index, segment) = match root {
             Part::Index(index) => (index, entry.segment().expect("only a stored segment has an index")),
             Part::Block(block) => {
-                let bounds = &entry.bounds.start..&entry.bounds.end;
-                self.add(entry.view(&self.layout, block), bounds, |it| entry.keeps(it), allowed);
+                self.add(entry.view(&self.layout, block), |it| entry.keeps(it), allowed);
                 return Ok(());
             }
         };
         let mut blocks = index.block_at(&self.start)..index.len();
         loop {
             // As many as it may take to fill the page.
-            let (mut batch, mut all_bounds, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
+            let (mut batch, mut rows, mut bytes) = (Vec::new(), 0, 0);
             while rows <= allowed.rows
                 && bytes <= allowed.bytes
                 && let Some(block) = blocks.next()
@@ -546,7 +543,6 @@ impl Page {
                 let is_kept = (bounds.start.partition()..=bounds.end.partition()).any(|it| entry.keeps(it));
                 if is_kept && !self.skip(store, entry, Some((&index, block))) {
                     batch.push(index.address(segment, block));
-                    all_bounds.push(bounds);
                     rows += index.size(block).rows as usize;
                     bytes += index.size(block).bytes_in(&self.layout) as usize;
                 }
@@ -554,13 +550,9 @@ impl Page {
             if batch.is_empty() {
                 return Ok(());
             }
-            let read = Vec::from_iter(store.parts(&batch, access).await?.into_iter().map(|part| {
+            for part in store.parts(&batch, access).await? {
                 let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
-                block.prefetch_footer();
-                block
-            }));
-            for (block, bounds) in read.into_iter().zip(all_bounds) {
-                self.add(entry.view(&self.layout, block), bounds, |it| entry.keeps(it), allowed);
+                self.add(entry.view(&self.layout, block), |it| entry.keeps(it), allowed);
             }
         }
     }
@@ -570,8 +562,8 @@ impl Page {
         !self.picks.is_empty() && self.is_one_key() && self.gaps.try_add(store, (0, &self.start), entry, block)
     }
 
-    /// Picks a block's rows, which lie within `bounds`. If they are more than `allowed`, the page ends there.
-    fn add(&mut self, block: Block, bounds: Range<&Key>, is_kept: impl Fn(Partition) -> bool, allowed: &mut Allowance) {
+    /// Picks a block's rows. If they are more than `allowed`, the page ends there.
+    fn add(&mut self, block: Block, is_kept: impl Fn(Partition) -> bool, allowed: &mut Allowance) {
         let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
         let order = (order, self.layout.key().len());
         let first_from = |partition, rows, bound: &Key| block.first_from(order, partition, rows, bound);
@@ -582,11 +574,8 @@ impl Page {
             if is_full || partition > self.end.partition() {
                 break;
             }
-            // Most blocks lie wholly within the page, and need no search.
-            let first =
-                if *bounds.start >= self.start { rows.start } else { first_from(partition, rows.clone(), &self.start) };
-            let mut end =
-                if *bounds.end <= self.end { rows.end } else { first_from(partition, first..rows.end, &self.end) };
+            let first = first_from(partition, rows.clone(), &self.start);
+            let mut end = first_from(partition, first..rows.end, &self.end);
             let most = allowed.rows.min(allowed.bytes.div_ceil(row_bytes));
             if end - first > most {
                 // Between partitions is the cheapest place for the other runs to find.
