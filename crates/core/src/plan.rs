@@ -262,6 +262,37 @@ pub struct Reach {
     pub values: Vec<[usize; 3]>,
     /// The functions that also count or sum all rows out to an end of the group.
     pub carries: Vec<Carry>,
+    /// The rows that they read however far off those are. They are shown these too, in their places, and maybe others of the group.
+    #[serde(default)]
+    pub distant: Vec<Distant>,
+}
+
+/// The best few of all the rows of a group that are out of [`Reach`] on one side: for a running maximum, the greatest earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Distant {
+    /// Whether they are among the earlier rows, or the later.
+    pub is_before: bool,
+    /// Which are the best.
+    pub best: Best,
+    /// How many are read, counting each copy: at least 1, and just 1 of the least or the greatest.
+    pub count: u64,
+    /// The one column that is read of them.
+    pub column: usize,
+    /// Whether rows with NULL in that column are passed over.
+    pub skips_nulls: bool,
+}
+
+/// What makes a row one of the [`Distant`] ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Best {
+    /// The least value.
+    Least,
+    /// The greatest value.
+    Greatest,
+    /// The first place in the window's order.
+    Earliest,
+    /// The last place in the window's order.
+    Latest,
 }
 
 /// Says that the total of the rows that a function was not shown is to be added to its result.

@@ -55,6 +55,11 @@ impl Statistics {
     /// The rows that every relation is assumed to have when nothing is known.
     pub(crate) const UNKNOWN_ROWS: f64 = 1000.0;
 
+    /// Whether it knows nothing.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.relations.is_empty()
+    }
+
     /// Samples these columns of some relations; `None` if that tells nothing. A relation that can't be sampled is left
     /// out: reading it will tell the user why.
     pub(crate) async fn gather(

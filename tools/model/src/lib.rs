@@ -18,7 +18,7 @@ use seamline_core::plan::{Aggregate, JoinKind, Operand, Pick, Plan, RangeJoin, R
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
-pub use frame::{Frame, Unit};
+pub use frame::{Choice, Frame, Unit};
 pub use planner::{Planner, SHAPES, Shape};
 pub use text::{texts_of, with_long_keys};
 
@@ -58,6 +58,8 @@ pub enum Op {
     Offset(i64),
     /// Its argument as a [long text](texts_of), with a prefix of this length.
     Text(usize),
+    /// For a window: one of the values in a frame.
+    Choice(Choice),
     /// Half its argument, rounded down.
     Half,
 }
@@ -92,6 +94,7 @@ impl Op {
         match self {
             Self::RunningSum => running_sums(rows),
             Self::Frame(frame) => Ok(frame.apply(rows)),
+            Self::Choice(choice) => Ok(choice.apply(rows)),
             _ => rows.iter().map(|row| self.apply(row)).collect(),
         }
     }
@@ -103,7 +106,7 @@ impl Op {
             Self::Panic(value) if value == arguments[0] => panic!("a planted bug"),
             Self::Integer | Self::Slow(_) | Self::Panic(_) | Self::Text(_) => arguments[0],
             Self::Phase => arguments[0] / 700_000 % 8 - 2,
-            Self::RunningSum | Self::Frame(_) => unreachable!("a function of groups"),
+            Self::RunningSum | Self::Frame(_) | Self::Choice(_) => unreachable!("a function of groups"),
             Self::Offset(offset) => arguments[0] + offset,
             Self::Shift(bits) => arguments[0].saturating_mul(1 << bits),
             Self::Half => arguments[0] >> 1,

@@ -3,9 +3,9 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, Best, JoinKind, JoinStrategy, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
 
-use crate::{Frame, Op, Unit};
+use crate::{Choice, Frame, Op, Unit};
 
 /// An operator that a plan may have.
 #[derive(Clone, Copy)]
@@ -32,9 +32,11 @@ pub enum Shape {
     Frame,
     /// Percentiles and modes, perhaps beside another aggregate.
     OrderedSet,
+    /// A [`Self::Frame`] beside a function that reads distant rows, such as a running maximum.
+    Distant,
 }
 
-/// All of them, the stateless three first.
+/// All kinds of operators, the stateless three first.
 pub const SHAPES: [Shape; 13] = [
     Shape::Filter,
     Shape::Project,
@@ -160,18 +162,34 @@ impl Planner<'_> {
                 let functions = vec![Op::RunningSum.of(&[3, 4, self.rng.random_range(0..3)])];
                 Plan::Window { input, keys: self.columns(0..=1, 3), order: self.order(), functions, reach: None }
             }
-            Shape::Frame => {
+            shape @ (Shape::Frame | Shape::Distant) => {
                 let (key, value) = (self.rng.random_range(0..3), self.rng.random_range(0..3));
                 let ends = [(); 2].map(|()| self.rng.random_bool(0.7).then(|| self.rng.random_range(-2..3)));
                 let unit = *[Unit::Rows, Unit::Peers, Unit::Values].choose(self.rng).unwrap();
                 let frame = Frame { unit, ends, is_sum: self.rng.random() };
+                let (mut functions, mut reach) = (vec![Op::Frame(frame)], frame.reach(value, [key, 3, 4]));
+                if let Shape::Distant = shape {
+                    let best = *[Best::Least, Best::Greatest, Best::Earliest, Best::Latest].choose(self.rng).unwrap();
+                    let (rank, skips_nulls) = match best {
+                        Best::Least | Best::Greatest => (1, true),
+                        Best::Earliest | Best::Latest => (self.rng.random_range(1..4), self.rng.random()),
+                    };
+                    let ends = ends.map(|end| end.filter(|_| self.rng.random()));
+                    let choice = Choice { frame: Frame { ends, ..frame }, best, rank, skips_nulls };
+                    functions.push(Op::Choice(choice));
+                    reach.distant = choice.distant(value);
+                }
                 let ends = ends.map(|end| Op::Offset(end.unwrap_or(0)).of(&[key]));
-                Plan::Window {
+                let window = Plan::Window {
                     input: Box::new(Plan::Project(input, (0..3).map(Expr::Column).chain(ends).collect())),
                     keys: self.columns(0..=1, 3),
                     order: vec![SortKey::ascending(key)],
-                    functions: vec![Op::Frame(frame).of(&[5, 6, value, key])],
-                    reach: Some(frame.reach(value, [key, 3, 4])),
+                    functions: functions.into_iter().map(|function| function.of(&[5, 6, value, key])).collect(),
+                    reach: Some(reach),
+                };
+                match shape {
+                    Shape::Distant => Plan::Project(Box::new(window), [key, 5, 6].map(Expr::Column).into()),
+                    _ => window,
                 }
             }
             Shape::Compare => {

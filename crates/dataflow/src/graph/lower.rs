@@ -309,8 +309,7 @@ impl Lowering<'_> {
                 let functions: Vec<Scalar> = functions.iter().map(Scalar::from).collect();
                 let added = functions.iter().map(|function| function.data_type(&input.types));
                 let types = input.types.iter().cloned().chain(added).collect();
-                let window =
-                    Window { order: order.clone(), functions, reach: reach.clone(), totals: Default::default() };
+                let window = Window::new(order.clone(), functions, reach.clone());
                 self.flow(Operator::Window(window), [rows].into_iter().chain(totals).collect(), types, input.key)
             }
             Plan::Compare { input, column, keys, bound } => self.compare(input, *column, keys, bound),

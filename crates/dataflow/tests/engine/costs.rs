@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::catalog::Placement;
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Reach, SortKey};
+use seamline_core::plan::{Aggregate, Best, Distant, JoinKind, JoinStrategy, Plan, Reach, SortKey};
 use seamline_core::{PeerAddress, RelationId, Scanner};
 use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
@@ -73,6 +73,22 @@ fn a_window_of_bounded_reach_is_computed_only_around_a_change() {
         // Here the function takes time too, for each row that it sees before the change and after it.
         let rows = rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions, reach }).await;
         assert!(rows <= 20, "{rows}");
+    });
+}
+
+#[test]
+fn a_window_that_reads_distant_rows_is_computed_only_around_a_change_that_leaves_their_values_alone() {
+    for_seeds(12, |seed| async move {
+        let (order, functions) = (vec![SortKey::ascending(0)], vec![Op::Slow(1).of(&[0])]);
+        let distant = [true, false]
+            .map(|is_before| Distant { is_before, best: Best::Greatest, count: 1, column: 1, skips_nulls: true });
+        let reach = Some(Reach { distant: distant.into(), ..Reach::default() });
+        let window = |long: Box<Plan>, short: Box<Plan>| {
+            let input = Box::new(Plan::Union(vec![*long, *short]));
+            Plan::Window { input, keys: vec![1], order, functions, reach }
+        };
+        let rows = rows_emitted(seed, window).await;
+        assert!(rows <= 100, "{rows}");
     });
 }
 

@@ -89,6 +89,11 @@ fn windows_of_bounded_reach() {
 }
 
 #[test]
+fn windows_that_read_distant_rows() {
+    for_seeds(200, |seed| random_history(seed, &[Shape::Distant], 1));
+}
+
+#[test]
 fn windows() {
     for_seeds(40, |seed| random_history(seed, &[Shape::Window], 1));
 }

@@ -81,6 +81,10 @@ impl Dialect for Cancellable {
         *keyword != Keyword::WINDOW && PostgreSqlDialect {}.is_column_alias(keyword, parser)
     }
 
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
+        true
+    }
+
     as_in_postgres! {
         dialect() -> TypeId;
         // All that `PostgreSqlDialect` overrides. Compare the two when `sqlparser` is upgraded.

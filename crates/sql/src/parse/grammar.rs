@@ -7,6 +7,9 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Wor
 /// Stands before an expression that must not be read as a query. The dialect skips it, and no text has such a token.
 pub static EXPRESSION_MARK: Token = Token::Word(Word { value: String::new(), quote_style: None, keyword: NoKeyword });
 
+/// The names by which a window's `ORDER BY` ends in its frame's `EXCLUDE`.
+pub const EXCLUSIONS: [&str; 4] = ["exclude no others", "exclude current row", "exclude group", "exclude ties"];
+
 /// The tokens so far, and one of their open parentheses for each level.
 #[derive(Default)]
 struct Adapter {
@@ -224,6 +227,7 @@ impl Adapter {
                 {
                     self.tokens.insert(at, TokenWithSpan::new(EXPRESSION_MARK.clone(), self.tokens[at].span));
                 }
+                _ if self.move_exclusion().is_some() => {}
                 // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does.
                 _ if let Some((length, symbol)) = self.operator_so_far() => {
                     self.tokens.truncate(count - length);
@@ -280,6 +284,27 @@ impl Adapter {
             _ => return None,
         };
         (!ends_operand([&Token::EOF, symbol])).then(|| (length, symbol.to_string()))
+    }
+
+    /// If the last tokens are a frame's `EXCLUDE`, which it can't read: makes that the last item of the window's `ORDER BY`, as
+    /// a name that no text can have, such as `exclude current row`.
+    fn move_exclusion(&mut self) -> Option<()> {
+        let length = match self.last().map(keyword) {
+            [PRECEDING | FOLLOWING | ROW, EXCLUDE, CURRENT, ROW] | [PRECEDING | FOLLOWING | ROW, EXCLUDE, NO, _] => 3,
+            [_, PRECEDING | FOLLOWING | ROW, EXCLUDE, GROUP | TIES] => 2,
+            _ => return None,
+        };
+        let start = self.tokens.len() - length;
+        let name = Vec::from_iter(self.tokens[start..].iter().map(|it| it.token.to_string().to_lowercase())).join(" ");
+        EXCLUSIONS.contains(&&*name).then_some(())?;
+        let (frame, _) = self.of_this_level().find(|(_, token)| matches!(keyword(token), ROWS | RANGE | GROUPS))?;
+        let has_order = self.of_this_level().any(|(_, token)| keyword(token) == ORDER);
+        let mut item = if has_order { vec![Token::Comma] } else { ["ORDER", "BY"].map(Token::make_keyword).into() };
+        item.push(Token::Word(Word { value: name, quote_style: None, keyword: NoKeyword }));
+        let span = self.tokens[start].span;
+        self.tokens.truncate(start);
+        self.tokens.splice(frame..frame, item.into_iter().map(|token| TokenWithSpan::new(token, span)));
+        Some(())
     }
 
     /// Turns the `trim(LEADING` that is open, if one is, into `ltrim(`.

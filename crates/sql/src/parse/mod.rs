@@ -35,6 +35,7 @@ use seamline_core::{Error, Result, SqlState};
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
 pub use self::function::{FUNCTION_QUERY, FunctionBody, NewFunction, RETURN};
+pub use self::grammar::EXCLUSIONS;
 pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;

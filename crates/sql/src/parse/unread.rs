@@ -5,9 +5,6 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
 /// The tokens of each, and its name. `_` stands for a word, `?` for any token, and `...` for any words, commas and periods.
 const CLAUSES: &[(&str, &str)] = &[
-    ("preceding exclude", "EXCLUDE in a frame"),
-    ("following exclude", "EXCLUDE in a frame"),
-    ("current row exclude", "EXCLUDE in a frame"),
     ("overriding system value", "OVERRIDING SYSTEM VALUE"),
     ("overriding user value", "OVERRIDING USER VALUE"),
     ("where current of", "WHERE CURRENT OF"),

@@ -26,7 +26,7 @@ use super::copies::Copies;
 use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window, covers};
-use crate::scalar::{Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
+use crate::scalar::{Exclusion, Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
 fn name(id: Id) -> String {
@@ -269,7 +269,11 @@ fn window(call: &Window, ty: Type, size: &Arc<BatchSize>) -> Expr {
         WindowFunction::Rank(Ranking::RowNumber) | WindowFunction::Ntile(_) | WindowFunction::Lag(_) => false,
         _ => call.frame.unit != Unit::Rows || !call.goes_row_by_row(),
     };
-    let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || is_ordered_fold || !call.ends.is_empty();
+    let is_lacking = call.function.ignores_nulls()
+        || matches!(call.function, WindowFunction::Distinct(_))
+        || call.frame.exclusion != Exclusion::NoOthers
+        || !call.ends.is_empty();
+    let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || is_ordered_fold || is_lacking;
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
     let (function, mut arguments): (WindowFunctionDefinition, Vec<_>) = match call.function {
         _ if is_ours => {
@@ -286,11 +290,11 @@ fn window(call: &Window, ty: Type, size: &Arc<BatchSize>) -> Expr {
         WindowFunction::Lag(rows) => (lead_lag::lead_udwf().into(), with(-rows)),
         WindowFunction::Nth(row) => (nth_value::nth_value_udwf().into(), with(row)),
         WindowFunction::Last => (nth_value::last_value_udwf().into(), vec![value(&call.arguments[0])]),
-        WindowFunction::Gather { .. } | WindowFunction::Pick(_) => unreachable!("it is ours"),
         WindowFunction::Fold(function) => {
             let (function, arguments) = fold(function, &call.arguments);
             (function.into(), arguments)
         }
+        _ => unreachable!("it is ours"),
     };
     // These return their argument's value from another row, maybe for many rows.
     if !is_ours

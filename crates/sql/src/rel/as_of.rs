@@ -157,7 +157,7 @@ impl Rel {
         {
             let partition = keys.iter().map(|(left, right)| if is_left { left } else { right }.clone()).collect();
             let over = Window::rank(Ranking::RowNumber, partition, vec![first]);
-            let frame = Frame { unit: Unit::Peers, start: Some(-limit), end: Some(-limit) };
+            let frame = Frame::new(Unit::Peers, Some(-limit), Some(-limit));
             let window = Window { function: WindowFunction::Nth(1), arguments: vec![bound.own.clone()], frame, ..over };
             let earlier = ids.var(bound.own.ty);
             tests.extend(bound.fails_for(test, earlier));

@@ -10,19 +10,26 @@ use recursive::recursive;
 use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
-use super::{JoinKind, Rel, Source, Window, keep};
+use super::{JoinKind, JoinPlanner, Rel, Source, Window, keep};
 use crate::error::unsupported;
 use crate::scalar::{Comparison, Function, Id, Ids, Scalar, Var};
 
 struct Domain<'a> {
     rel: Rel,
     columns: Vec<Var>,
+    /// In a view, what decides on [windows for bands](super::band_aggregate).
+    planner: Option<&'a JoinPlanner<'a>>,
     ids: &'a mut Ids,
 }
 
 impl Rel {
     /// This subquery for all rows of `outer` at once, and the tests that match its rows to theirs.
-    pub fn decorrelate(self, outer: &Self, ids: &mut Ids) -> Result<(Self, Vec<Scalar>)> {
+    pub fn decorrelate(
+        self,
+        outer: &Self,
+        planner: Option<&JoinPlanner>,
+        ids: &mut Ids,
+    ) -> Result<(Self, Vec<Scalar>)> {
         let free = self.free();
         let columns: Vec<Var> = outer.columns().into_iter().filter(|var| free.contains(&var.id)).collect();
         if columns.is_empty() {
@@ -35,8 +42,12 @@ impl Rel {
         let key = |&var: &Var| {
             (var, if can_fail { Scalar::call(Function::Coalesce, vec![var.into()], var.ty) } else { var.into() })
         };
-        let mut domain =
-            Domain { rel: outer.clone().aggregate(columns.iter().map(key).collect(), Vec::new()), columns, ids };
+        let mut domain = Domain {
+            rel: outer.clone().aggregate(columns.iter().map(key).collect(), Vec::new()),
+            columns,
+            planner,
+            ids,
+        };
         let applied = domain.apply(self)?;
         Ok(domain.rename(applied))
     }
@@ -86,7 +97,9 @@ impl Domain<'_> {
         if !self.is_read_by(&rel) {
             return Ok(rel.join(JoinKind::Inner, self.rel.clone(), Vec::new()));
         }
-        if let Some(column) = self.read_by_tests(&rel) {
+        if let Some(windowed) = self.planner.and_then(|planner| rel.aggregate_bands(&self.rel, planner, self.ids)) {
+            return Ok(windowed);
+        } else if let Some(column) = self.read_by_tests(&rel) {
             rel.hold_tests(column);
         }
         let carried = keep(self.columns.clone());

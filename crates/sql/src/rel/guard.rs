@@ -89,6 +89,21 @@ impl Scalar {
         test.choose(self, null)
     }
 
+    /// A test without the conditions that [`Self::only_if`] has put it under. It is true wherever they and it are.
+    pub fn without_guards(&self) -> &Self {
+        match (&self.node, self.arguments()) {
+            (Node::Call(Function::Case, _), [_, test, otherwise]) if otherwise.as_literal() == Some(None) => {
+                test.without_guards()
+            }
+            _ => self,
+        }
+    }
+
+    /// A test that never fails, and is true of the rows for which this does.
+    pub fn fails(&self) -> Self {
+        self.is_null().or_null().is_null()
+    }
+
     /// Wraps it in a `handler` of its errors. It stays fit to be the key of a join.
     pub fn handle_errors(&mut self, handler: fn(Self) -> Self) {
         match &mut self.node {
@@ -162,7 +177,7 @@ impl Rel {
             self = self.with_joinable_clock(ids);
             let (is_open, columns) = (ids.define(Scalar::boolean(true)), keep(self.columns()));
             self.depend_on(is_open.0, outer, ids)?;
-            return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), ids)?.0.project(columns));
+            return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), None, ids)?.0.project(columns));
         }
         for input in self.row_inputs() {
             *input = std::mem::replace(input, Self::unit()).only_while(outer, ids)?;

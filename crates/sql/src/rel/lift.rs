@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use recursive::recursive;
 use seamline_core::plan::Ranking;
 
-use super::{JoinKind, Rel, Window};
+use super::keys::reads_only;
+use super::{JoinKind, Rel, Window, range_join};
 use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar, Var};
 
 impl Rel {
@@ -82,6 +83,21 @@ impl Rel {
             }
             _ => None,
         }
+    }
+
+    /// Like [`Self::lift`], for a subquery that may fail only for the outer rows that pass `guard`, if its tests make a range join.
+    pub fn lift_guarded(self, outer: &BTreeSet<Id>, guard: &Scalar, ids: &mut Ids) -> Option<(Self, Vec<Scalar>)> {
+        let (rel, mut tests) = self.lift(outer, ids)?;
+        (!rel.can_fail() && !tests.iter().any(|test| test.may_be_key() && test.can_fail())).then_some(())?;
+        for test in tests.iter_mut().filter(|test| test.can_fail()) {
+            // The other rows then have no range, and form no pairs.
+            if let Node::Call(Function::Compare(_), sides) = &mut test.node {
+                let of_outer = sides.iter_mut().filter(|side| side.can_fail() && reads_only(side, outer));
+                of_outer.for_each(|side| *side = side.clone().only_if(guard.clone()));
+            }
+            *test = test.clone().only_if(guard.clone());
+        }
+        range_join::ranges(&tests, outer, &rel.ids()).map(|_| (rel, tests))
     }
 }
 

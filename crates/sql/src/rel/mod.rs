@@ -4,7 +4,9 @@
 //! [`decorrelate`] turns that into joins. Operators compare values as they are stored, so their keys are
 //! [`Scalar::key`]s.
 
+mod array_join;
 mod as_of;
+mod band_aggregate;
 mod canonical;
 mod clock;
 mod clock_errors;
@@ -271,7 +273,7 @@ impl Aggregate {
 
 impl Window {
     pub fn rank(ranking: Ranking, partition: Vec<Scalar>, order: Vec<Sort>) -> Self {
-        let frame = Frame { unit: Unit::Rows, start: None, end: Some(0) };
+        let frame = Frame::new(Unit::Rows, None, Some(0));
         Self {
             function: WindowFunction::Rank(ranking),
             arguments: Vec::new(),
@@ -475,6 +477,7 @@ impl Rel {
     pub fn optimize(self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
         let mut rel = self.push(Vec::new());
         rel.remove_redundant();
+        rel.join_on_elements(ids);
         if planner.broadcasts != Broadcasts::Inapplicable {
             rel.rewrite_idioms(columns, planner.statistics, ids);
             rel.group_early();

@@ -44,6 +44,8 @@ struct Bound<'a> {
     inequality: Inequality<'a>,
     /// That input, and the test for those rows.
     open: Option<(usize, Scalar)>,
+    /// Whether other conditions decide for which pairs it is evaluated, and so may fail.
+    is_guarded: bool,
 }
 
 /// The parts of `test` that `connective` joins, however they are nested.
@@ -59,18 +61,19 @@ fn parts(test: &Scalar, connective: Function) -> Vec<&Scalar> {
 impl<'a> Bound<'a> {
     /// Those that `test` implies between the columns of two inputs.
     fn all(test: &'a Scalar, inputs: [&BTreeSet<Id>; 2]) -> Vec<Self> {
-        let choices = Vec::from_iter(parts(test, Function::Or).into_iter().map(|choice| parts(choice, Function::And)));
+        let bare = test.without_guards();
+        let choices = Vec::from_iter(parts(bare, Function::Or).into_iter().map(|choice| parts(choice, Function::And)));
         let implied = |part: &'a Scalar| {
             let inequality = Inequality::of(part, inputs[0], inputs[1])?;
             let (own, others): (Vec<_>, Vec<_>) = choices.iter().partition(|choice| choice.contains(&part));
-            // An end is computed for every row, so it must not be one that other parts guard.
-            (!part.can_fail() || own.iter().all(|choice| choice.len() == 1)).then_some(())?;
+            let is_guarded = bare != test || own.iter().any(|choice| choice.len() > 1);
             let open = |side: usize| {
                 let is_own = |part: &&Scalar| reads_only(part, inputs[side]) && !part.can_fail();
                 let tests = others.iter().map(|it| Scalar::all(it.iter().copied().filter(is_own).cloned().collect()));
                 Some((side, Scalar::test(Function::Or, tests.collect::<Option<_>>()?)))
             };
-            Some(Self { inequality, open: if others.is_empty() { None } else { Some((0..2).find_map(open)?) } })
+            let open = if others.is_empty() { None } else { Some((0..2).find_map(open)?) };
+            Some(Self { inequality, open, is_guarded })
         };
         choices.iter().flatten().copied().filter_map(implied).collect()
     }
@@ -81,12 +84,15 @@ impl<'a> Bound<'a> {
 
     /// The position of the end that this gives to the range of one `side`, whose other end is from the `opposite` bound.
     fn end(&self, side: usize, opposite: &Self) -> Option<Scalar> {
-        let (position, number) = (self.value(side).position()?, |it: i64| Scalar::literal(Type::BigInt, it));
+        let (mut position, number) = (self.value(side).position()?, |it: i64| Scalar::literal(Type::BigInt, it));
         let is_low = self.inequality.is_below == (side == 0);
+        let endless = number(if is_low { i64::MIN } else { i64::MAX });
+        // An end is computed for every row. One that fails rules out no pair, so the test raises the error if it is reached.
+        if self.is_guarded && position.can_fail() {
+            position = position.clone().or_null().or_else(endless.clone().only_if(position.fails()));
+        }
         match &self.open {
-            Some((open, test)) if *open == side => {
-                Some(test.clone().choose(number(if is_low { i64::MIN } else { i64::MAX }), position))
-            }
+            Some((open, test)) if *open == side => Some(test.clone().choose(endless, position)),
             // Even NULL is within an open range, as any position is.
             Some(_) if opposite.open.is_some() || opposite.value(side) != self.value(side) => {
                 (!position.can_fail()).then(|| position.or_else(number(0)))

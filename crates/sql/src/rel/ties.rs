@@ -32,7 +32,9 @@ impl Window {
     fn depends_on_ties(&self) -> bool {
         match (self.function, self.frame) {
             (WindowFunction::Fold(Fold::Concatenate), _) => true,
-            (WindowFunction::Fold(_), Frame { unit, start, end }) => unit == Unit::Rows && start.or(end).is_some(),
+            (WindowFunction::Fold(_) | WindowFunction::Distinct(_), Frame { unit, start, end, .. }) => {
+                unit == Unit::Rows && start.or(end).is_some()
+            }
             _ => self.goes_row_by_row(),
         }
     }

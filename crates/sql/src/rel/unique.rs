@@ -9,8 +9,8 @@ use recursive::recursive;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::plan::Ranking;
 
-use super::{JoinKind, Rel, Source};
-use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var, WindowFunction};
+use super::{JoinKind, Rel, Source, keep};
+use crate::scalar::{Arrays, Comparison, Function, Id, Node, Scalar, Var, WindowFunction};
 use crate::value::Type;
 
 /// A set of columns that identifies a row. A relation with the empty key has at most one row.
@@ -109,7 +109,8 @@ impl Rel {
                     comparison == Comparison::Equal || comparison == Comparison::AtMost && is_first(var, bound)
                 });
                 let fixed = UniqueKey::from_iter(fixed.map(|(var, ..)| var.id));
-                input.unique_keys().iter().map(|key| key - &fixed).collect()
+                let of_branch = tests.iter().filter_map(Scalar::as_var).flat_map(|flag| input.keys_of_branch(flag));
+                input.unique_keys().into_iter().chain(of_branch).map(|key| &key - &fixed).collect()
             }
             Self::Project(input, columns) => renamed(input.unique_keys(), columns),
             Self::Aggregate { input, keys, .. } => {
@@ -126,6 +127,32 @@ impl Rel {
                 shortest(input.unique_keys().into_iter().chain(numbered).collect())
             }
             Self::Sort { input, .. } => input.unique_keys(),
+            Self::Unnest(input, kept, arrays)
+                if let [(element, Scalar { node: Node::Call(Function::Arrays(Arrays::Distinct), _), .. })] =
+                    &arrays[..] =>
+            {
+                renamed(input.unique_keys(), &keep(kept.clone())).iter().map(|key| key | &[element.id].into()).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The keys of the rows in which `flag` is true, if those come from one input of a union.
+    fn keys_of_branch(&self, flag: Var) -> Vec<UniqueKey> {
+        match self {
+            Self::Window(input, _) => input.keys_of_branch(flag),
+            Self::Project(input, columns) if columns.contains(&(flag, flag.into())) => {
+                renamed(input.keys_of_branch(flag), columns)
+            }
+            Self::Union(columns, inputs) if let Some(place) = columns.iter().position(|var| *var == flag) => {
+                let is_false =
+                    |input: &Self| matches!(input, Self::Project(_, own) if own[place].1 == Scalar::boolean(false));
+                let [only] = Vec::from_iter(inputs.iter().filter(|input| !is_false(input)))[..] else {
+                    return Vec::new();
+                };
+                let own = only.columns().into_iter().map(Scalar::from);
+                renamed(only.unique_keys(), &Vec::from_iter(columns.iter().copied().zip(own)))
+            }
             _ => Vec::new(),
         }
     }

@@ -1,6 +1,6 @@
 //! Functions of arrays. Positions count from 1.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 
 use arrow::array::{Array, ArrayRef};
@@ -43,6 +43,10 @@ pub enum Arrays {
     ParseIdent,
     /// The timestamps from a start to a stop, each an interval after the one before.
     Times,
+    /// The first of each set of equal elements, without NULL.
+    Distinct,
+    /// Those elements of the first that the second has too, without NULL.
+    Common,
 }
 
 /// The keys of the elements of a column or a constant.
@@ -161,6 +165,16 @@ impl Arrays {
             Self::Times => {
                 rows.map3(|start, stop, step: Interval| times(first, [start, stop], step, |at| step.after(at)))
             }
+            Self::Distinct => {
+                let (arrays, keys) = (text(0), Keys::new(first, &arguments[0])?);
+                rows.each(|row| {
+                    let Some((array, keys)) = arrays(row).zip(keys.of(row)) else { return Ok(None) };
+                    let mut seen = HashSet::new();
+                    let kept =
+                        split(array)?.into_iter().zip(keys).filter(|(_, key)| key.is_some_and(|it| seen.insert(it)));
+                    join(kept.map(|(item, _)| item)).map(Some)
+                })
+            }
             _ => self.search(first, rows),
         }
     }
@@ -187,11 +201,14 @@ impl Arrays {
                 let place = both(row).and_then(|(mut left, right)| left.position(|own| right.clone().eq([own])));
                 Ok(place.map(|place| place as i32 + 1))
             }),
-            Self::Remove => {
+            Self::Remove | Self::Common => {
                 let arrays = reader::<&str>(&rows.0[0]);
                 rows.each(|row| {
                     let Some((array, (left, right))) = arrays(row).zip(both(row)) else { return Ok(None) };
-                    let kept = split(array)?.into_iter().zip(left).filter(|(_, own)| right.clone().ne([*own]));
+                    let kept = split(array)?.into_iter().zip(left).filter(|(_, own)| match self {
+                        Self::Remove => right.clone().ne([*own]),
+                        _ => own.is_some() && right.clone().any(|other| other == *own),
+                    });
                     join(kept.map(|(item, _)| item)).map(Some)
                 })
             }

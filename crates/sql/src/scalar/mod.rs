@@ -56,7 +56,7 @@ pub use self::strings::Strings;
 pub use self::sums::Sums;
 pub use self::templates::Templates;
 pub use self::unicode::Unicode;
-pub use self::window::{Fold, Frame, Unit, WindowFunction};
+pub use self::window::{Exclusion, Fold, Frame, Unit, WindowFunction};
 use crate::error::UNDEFINED_FUNCTION;
 use crate::value::Type;
 

@@ -28,9 +28,9 @@ const GROUP_ROWS: usize = 4;
 /// Marks a call that is made in a session with daylight saving time.
 const IN_A_ZONE: &str = "/* in a zone */";
 
-/// The functions that no view has, or only one on a followed table or with a range join.
+/// The functions that no view has, or only one on a followed table or with a join on ranges or arrays.
 const OUT_OF_REACH: &str = "Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
-    Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
+    Arrays.Common Arrays.Distinct Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
     UnsupportedOnError";
 
 /// One line of `values.txt`: a name, a type unless that is the name, and the values between bars.

@@ -14,6 +14,7 @@ use seamline_core::{Changes, Partition, Result, SqlState, batches, memory};
 use seamline_store::{Found, Layout, Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
+use super::distant::BoundsCache;
 use super::totals::{Totals, TotalsCache};
 use crate::Tuning;
 use crate::output::Output;
@@ -33,6 +34,8 @@ pub(crate) struct Window {
     pub reach: Option<Reach>,
     #[serde(skip)]
     pub totals: TotalsCache,
+    #[serde(skip)]
+    pub bounds: BoundsCache,
 }
 
 /// What sets segments of groups apart from whole ones.
@@ -89,6 +92,10 @@ impl Copies {
 }
 
 impl Window {
+    pub fn new(order: Vec<SortKey>, functions: Vec<Scalar>, reach: Option<Reach>) -> Self {
+        Self { order, functions, reach, totals: Default::default(), bounds: Default::default() }
+    }
+
     /// Emits the output for some whole groups.
     pub(in crate::operator) async fn scan_groups(&self, groups: &Located, output: &mut Output<'_>) -> Result<()> {
         // As much as a change would, or the view could become ready with a group that it can't keep up to date.

@@ -6,13 +6,18 @@
 //!
 //! An unbounded count or sum needs the totals before and after the segment. An update gets them from the group's totals
 //! and the rows *after* the segment, which a running sum would have to emit anyway. So appending a row is cheap.
+//!
+//! A function that reads [distant](super::distant) rows is shown them at the ends of the segment. A change matters as far off as it alters
+//! their values: a new maximum, up to the next greater row.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seamline_core::Result;
-use seamline_core::plan::Reach;
+use seamline_core::plan::{Distant, Reach};
 use seamline_store::{Direction, Key, Sorted, Trace};
 
+use super::distant::Search;
 use super::groups::{PARTITION, Part, Window};
 use super::reach::out_of_reach;
 use super::segment::Segment;
@@ -22,6 +27,8 @@ use crate::output::Output;
 
 /// The rows that are read beyond a segment at first. Fewer would cost as much.
 const MIN_MARGIN_ROWS: usize = 16;
+/// How many searches for the same distant rows are remembered. An update goes back only by a margin, so a few will do.
+const REMEMBERED_SEARCHES: usize = 3;
 
 pub struct LongGroup<'a> {
     host: &'a Host,
@@ -37,6 +44,8 @@ pub struct LongGroup<'a> {
     rows_before: (Key, Totals),
     /// A number of the first `changes`, and their totals.
     changes_before: (usize, Totals),
+    /// The latest searches for distant rows, without the changes or with them, each with the range that it has covered.
+    searches: BTreeMap<(Distant, bool), Vec<(Range<Key>, Search<'a>)>>,
 }
 
 /// A segment that is long enough.
@@ -81,6 +90,7 @@ impl<'a> LongGroup<'a> {
             whole,
             rows_before,
             changes_before: Default::default(),
+            searches: BTreeMap::new(),
         })
     }
 
@@ -88,26 +98,25 @@ impl<'a> LongGroup<'a> {
     pub async fn scan(mut self, segment: Segment, output: &mut Output<'_>) -> Result<()> {
         let shown = segment.range.clone();
         let Loaded { segment, .. } = self.load(segment, &shown, false, output).await?;
-        let outside = self.outside(&segment.range).await?;
-        let rows = segment.rows.rows(self.inputs[0].layout()).within(&shown);
-        let part = Part {
-            shown: Vec::from_iter((0..segment.rows.len()).map(|row| rows.contains(&row))),
-            segments: Vec::new(),
-            outside: vec![outside],
-        };
-        self.window.emit_all(self.inputs[0].layout(), segment.rows.changes(), Some(part), output).await
+        let ([rows, _], part) = self.in_context(&segment, &shown).await?;
+        self.window.emit_all(self.inputs[0].layout(), rows.changes(), Some(part), output).await
     }
 
     /// Emits what the changes do to the output within `piece`.
     pub async fn update(&mut self, piece: &Range<Key>, output: &mut Output<'_>) -> Result<()> {
         let (trace, mut position, mut page_rows) = (&self.inputs[0], piece.start.clone(), 0);
         let mut may_differ = self.count_before(&position) > 0 || self.has_moved_totals(&position);
+        // The change that the update has last set out for.
+        let mut target = None;
         while position < piece.end {
             let next = self.count_before(&position);
             let anchor = match may_differ {
                 true => position.clone(),
                 false if next == self.changes.len() => break,
-                false => self.changes.rows(trace.layout()).key(next).min(piece.end.clone()),
+                false => {
+                    let change = target.insert(self.changes.rows(trace.layout()).key(next).min(piece.end.clone()));
+                    self.first_affected(position.clone()..change.clone()).await?
+                }
             };
             let mut segment = Segment::empty(trace.layout(), &anchor);
             let mut needed = anchor.clone()..anchor.successor().min(self.bounds.end.clone());
@@ -120,8 +129,14 @@ impl<'a> LongGroup<'a> {
 
             position = exact.end;
             let settled = self.inward(&versions, &position, Direction::Backward);
-            may_differ = settled.is_none_or(|it| self.count_before(&it) < self.count_before(&position))
-                || self.has_moved_totals(&position);
+            may_differ = match settled {
+                Some(settled) if self.count_before(&settled) == self.count_before(&position) => {
+                    target.as_ref().is_some_and(|target| position <= *target)
+                        || self.has_moved_totals(&position)
+                        || self.has_moved_distant(&settled, true).await?
+                }
+                _ => true,
+            };
             let is_dense = may_differ || self.count_before(&position) < self.count_before(&segment.range.end);
             let most = self.host.tuning.batch_rows.min(trace.rows_in(self.host.tuning.batch_bytes));
             page_rows = if is_dense { (2 * segment.rows.len()).clamp(1, most) } else { 0 };
@@ -130,16 +145,99 @@ impl<'a> LongGroup<'a> {
     }
 
     async fn emit(&mut self, segment: &Segment, shown: &Range<Key>, output: &mut Output<'_>) -> Result<()> {
-        let (layout, changes) = (self.inputs[0].layout(), self.changes_within(&segment.range));
-        let shown = [&segment.rows, &changes].into_iter().flat_map(|rows| {
+        let ([rows, changes], part) = self.in_context(segment, shown).await?;
+        let layout = self.inputs[0].layout();
+        self.window.emit_difference(layout, rows.partitions(), rows.changes(), &changes, Some(part), output).await
+    }
+
+    /// The rows of a `segment` and the changes to those, with the distant ones at both ends; and what lies outside all these.
+    async fn in_context(&mut self, segment: &Segment, shown: &Range<Key>) -> Result<([Sorted; 2], Part)> {
+        let (layout, mut outside) = (self.inputs[0].layout(), self.outside(&segment.range).await?);
+        let mut all = [segment.rows.clone(), self.changes_within(&segment.range)];
+        for (end, edge) in [&segment.range.start, &segment.range.end].into_iter().enumerate() {
+            if self.distant(end == 0).next().is_none() {
+                continue;
+            }
+            let versions =
+                [self.distant_rows(edge, end == 0, false).await?, self.distant_rows(edge, end == 0, true).await?];
+            for (outside, rows) in outside.iter_mut().zip(&versions) {
+                outside[end] = std::mem::take(&mut outside[end]).plus(-1, &Totals::of_rows(self.reach, rows.changes()));
+            }
+            let [old, new] = versions;
+            let changes = Sorted::merge(layout, &[old.reweighed(old.changes().negated()), new]);
+            for (all, distant) in all.iter_mut().zip([old, changes]).filter(|(_, distant)| !distant.is_empty()) {
+                *all = Sorted::concat(&if end == 0 { [distant, all.clone()] } else { [all.clone(), distant] });
+            }
+        }
+        let shown = all.iter().flat_map(|rows| {
             let within = rows.rows(layout).within(shown);
             (0..rows.len()).map(move |row| within.contains(&row))
         });
-        let part =
-            Part { shown: shown.collect(), segments: Vec::new(), outside: vec![self.outside(&segment.range).await?] };
-        self.window
-            .emit_difference(layout, segment.rows.partitions(), segment.rows.changes(), &changes, Some(part), output)
-            .await
+        let part = Part { shown: shown.collect(), segments: Vec::new(), outside: vec![outside] };
+        Ok((all, part))
+    }
+
+    fn distant(&self, is_before: bool) -> impl Iterator<Item = Distant> + use<'a> {
+        self.reach.distant.iter().copied().filter(move |distant| distant.is_before == is_before)
+    }
+
+    /// All the distant rows on one side of `edge`, without the changes or with them.
+    async fn distant_rows(&mut self, edge: &Key, is_before: bool, is_changed: bool) -> Result<Sorted> {
+        let mut rows = BTreeMap::new();
+        for wanted in self.distant(is_before) {
+            rows.extend(self.search(wanted, edge, is_changed).await?.rows().map(|(place, row)| (place, row.clone())));
+        }
+        let rows = Vec::from_iter(rows.into_values());
+        Ok(if rows.is_empty() { self.changes.slice(0..0) } else { Sorted::concat(&rows) })
+    }
+
+    /// Searches one side of `edge`, but for what an earlier search has covered.
+    async fn search(&mut self, wanted: Distant, edge: &Key, is_changed: bool) -> Result<Search<'a>> {
+        let (Range { start, end }, edge) = (self.bounds.clone(), edge.clone());
+        let range = if wanted.is_before { start..edge } else { edge..end };
+        let name = (wanted, is_changed && !self.changes_within(&range).is_empty());
+        let (mut rest, mut search) = (range.clone(), Search::new(self.host, self.inputs[0].layout(), wanted));
+        for (covered, known) in self.searches.get(&name).into_iter().flatten() {
+            let uncovered = match wanted.is_before {
+                true => covered.end.clone()..range.end.clone(),
+                false => range.start.clone()..covered.start.clone(),
+            };
+            // The best of a longer range are this one's too if they lie in it.
+            if rest.start <= uncovered.start
+                && uncovered.end <= rest.end
+                && known.rows().all(|(place, _)| range.contains(&place))
+            {
+                (rest, search) = (uncovered, known.clone());
+            }
+        }
+        if !rest.is_empty() {
+            let changes = if name.1 { self.changes_within(&rest) } else { self.changes.slice(0..0) };
+            search.extend(&self.inputs[0].with(&changes), &rest, &self.window.bounds).await?;
+            let known = self.searches.entry(name).or_default();
+            known.drain(..(known.len() + 1).saturating_sub(REMEMBERED_SEARCHES));
+            known.push((range, search.clone()));
+        }
+        Ok(search)
+    }
+
+    /// Whether the changes alter the values of the distant rows on one side of `edge`.
+    async fn has_moved_distant(&mut self, edge: &Key, is_before: bool) -> Result<bool> {
+        for wanted in self.distant(is_before) {
+            if self.search(wanted, edge, false).await?.values() != self.search(wanted, edge, true).await?.values() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A place in a `range` without changes, such that later changes alter only the rows after it and those that reach it.
+    async fn first_affected(&mut self, mut range: Range<Key>) -> Result<Key> {
+        let mut rows = MIN_MARGIN_ROWS.min(self.host.tuning.batch_rows);
+        while !range.is_empty() && self.has_moved_distant(&range.end, false).await? {
+            range.end = self.inputs[0].start_before(&self.host.store, &range, rows).await?;
+            rows = rows.saturating_mul(4);
+        }
+        Ok(range.end)
     }
 
     /// Grows `segment` until it is exact over the `needed` range. With `is_change`, it is also exact for all earlier rows

@@ -3,14 +3,16 @@
 //!
 //! Short groups are computed whole, many at a time ([`groups`]). So are all groups if a function may depend on every row,
 //! and the input can then be cut only between them. But most functions have a bounded
-//! [`Reach`](seamline_core::plan::Reach). The input can then be cut anywhere, and a long group is never held whole
-//! ([`long`]). Unbounded counts and sums have a second input, with each group's totals.
+//! [`Reach`]. The input can then be cut anywhere, and a long group is never held whole
+//! ([`long`]). Unbounded counts and sums have a second input, with each group's totals. An unbounded minimum or maximum, and
+//! a function that skips NULLs, read a few [`distant`] rows.
 //!
 //! An update first thins its groups to the rows within twice the reach of a change, and treats what is left as if
 //! it were all. The rows within reach of a change then still have their whole frames. The others may get wrong results, but the
 //! same ones before and after, so they emit nothing. For a running count or sum it keeps all rows after a change too; the
 //! total before those is the group's less their own.
 
+mod distant;
 mod groups;
 mod long;
 mod reach;
@@ -20,6 +22,7 @@ mod totals;
 use std::ops::Range;
 
 use seamline_core::Result;
+use seamline_core::plan::Reach;
 use seamline_store::{Key, Located, Sorted, Trace};
 
 pub(crate) use self::groups::Window;
@@ -93,9 +96,8 @@ impl Window {
 
     /// Just those rows of some `groups` that their `changes` need, if they can be told and found in one lookup.
     async fn thinned(&self, groups: &Located, changes: &Sorted, tuning: &Tuning) -> Result<Option<Located>> {
-        let Some(reach) = self.reach.as_ref().filter(|reach| reach.carries.iter().all(|it| !it.to_end)) else {
-            return Ok(None);
-        };
+        let is_local = |reach: &&Reach| reach.distant.is_empty() && reach.carries.iter().all(|it| !it.to_end);
+        let Some(reach) = self.reach.as_ref().filter(is_local) else { return Ok(None) };
         let totals_rows = if reach.carries.is_empty() { 0 } else { TOTALS_ROWS.min(tuning.batch_rows / 8) };
         let rows_per_change = (reach.rows as usize).saturating_mul(4).saturating_add(3 + totals_rows);
         if groups.rows() <= changes.len().saturating_mul(rows_per_change) {

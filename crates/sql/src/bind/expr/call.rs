@@ -1,7 +1,7 @@
 //! The parts of a call, be it of a function, an aggregate or a window function.
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArgOperator, OrderByExpr, OrderBySort,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArgOperator, NullTreatment, OrderByExpr, OrderBySort,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
@@ -25,6 +25,7 @@ pub struct Call<'a> {
     pub distinct: bool,
     pub order: &'a [OrderByExpr],
     pub filter: Option<&'a Expr>,
+    pub nulls: Option<NullTreatment>,
 }
 
 pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {

@@ -16,7 +16,7 @@ use super::library::signatures;
 use super::operator::compute;
 use super::ordered_set::is_ordered_set;
 use super::signature::undefined;
-use super::window::is_window_function;
+use super::window::{check_null_treatment, is_window_function};
 use crate::bind::Binder;
 use crate::bind::names::search_path;
 use crate::effect::Effect;
@@ -66,7 +66,6 @@ impl Binder<'_> {
     fn call(&mut self, name: String, function: &ast::Function) -> Result<Scalar> {
         refuse([
             (!function.within_group.is_empty() && !is_ordered_set(&name), &format!("{name} WITHIN GROUP")),
-            (function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
             (!matches!(function.parameters, FunctionArguments::None), "a second list of arguments"),
         ])?;
         if let FunctionArguments::Subquery(query) = &function.args {
@@ -76,6 +75,7 @@ impl Binder<'_> {
         if let FunctionArguments::List(list) = &function.args
             && function.over.is_none()
             && function.filter.is_none()
+            && function.null_treatment.is_none()
             && let Some(arguments) = self.by_position(&name, &list.args)?
         {
             return self.plain_function(&name, arguments);
@@ -88,6 +88,7 @@ impl Binder<'_> {
             distinct: false,
             order: &[],
             filter: function.filter.as_deref(),
+            nulls: function.null_treatment,
         };
         if let FunctionArguments::List(list) = &function.args {
             call.star = matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
@@ -103,9 +104,14 @@ impl Binder<'_> {
             call.order = match list.clauses.as_slice() {
                 [] => &[],
                 [FunctionArgumentClause::OrderBy(order)] => order,
+                &[FunctionArgumentClause::IgnoreOrRespectNulls(nulls)] => {
+                    call.nulls = Some(nulls);
+                    &[]
+                }
                 _ => return Err(unsupported("this clause among a function's arguments")),
             };
         }
+        check_null_treatment(&call)?;
         let (name, wrong_kind) = (&call.name, seamline_core::SqlState::WRONG_KIND);
         match &function.over {
             Some(_) if is_ordered_set(name) => Err(unsupported(format!("OVER for the ordered-set aggregate {name}"))),

@@ -13,8 +13,9 @@ use super::folds::Folds;
 use super::unnest;
 use crate::bind::{Binder, MAX_OPERATORS, bounded};
 use crate::error::{refuse, unsupported};
-use crate::rel::{Aggregate, JoinKind, Reach, Rel, Source};
+use crate::rel::{Aggregate, Broadcasts, JoinKind, JoinPlanner, Reach, Rel, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
+use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// The longest chain of subqueries in which each is guarded by the result of the one before. A guard copies the
@@ -494,7 +495,7 @@ impl Binder<'_> {
         let own = match guard {
             Some(guard) => {
                 let (outer, _) = with_those_read(rel, earlier, &own.free() | &guard.columns());
-                own.decorrelate(&outer.filter(vec![guard]), &mut self.ids)?
+                self.for_domain(own, &outer.filter(vec![guard]))?
             }
             None => self.decorrelate(own, &outer)?,
         };
@@ -512,11 +513,18 @@ impl Binder<'_> {
             let [value, own] = test.arguments() else { unreachable!("IN compares two values") };
             *test = value.clone().only_if(guard.clone()).compare(Comparison::Equal, own.clone());
         }
-        let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard]));
+        let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard.clone()]));
+        let may_lift = self.in_view && !outer.is_volatile() && !rel.is_volatile();
         match kind {
             _ if !rel.can_fail() => self.decorrelate(rel, outer),
             JoinKind::Compare(_) | JoinKind::Inner => Ok((rel.row_only_while(&reached, &mut self.ids)?, Vec::new())),
-            _ => rel.only_while(&reached, &mut self.ids)?.decorrelate(&reached, &mut self.ids),
+            _ if may_lift && let Some(lifted) = rel.clone().lift_guarded(&outer.ids(), &guard, &mut self.ids) => {
+                Ok(lifted)
+            }
+            _ => {
+                let rel = rel.only_while(&reached, &mut self.ids)?;
+                self.for_domain(rel, &reached)
+            }
         }
     }
 
@@ -525,8 +533,16 @@ impl Binder<'_> {
     pub(in crate::bind) fn decorrelate(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
         match self.in_view.then(|| subquery.clone().lift(&outer.ids(), &mut self.ids)).flatten() {
             Some(lifted) => Ok(lifted),
-            None => subquery.decorrelate(outer, &mut self.ids),
+            None => self.for_domain(subquery, outer),
         }
+    }
+
+    /// The same, by way of the distinct values that the subquery reads of `outer`.
+    fn for_domain(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
+        let (catalog, unknown) = (self.context.catalog, Statistics::default());
+        let planner =
+            JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts: Broadcasts::Never };
+        subquery.decorrelate(outer, self.in_view.then_some(&planner), &mut self.ids)
     }
 
     /// The rows of `rel` that pass. The tests without subqueries go first, so that those have less to do.

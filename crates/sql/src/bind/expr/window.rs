@@ -1,8 +1,8 @@
 //! Window functions.
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec,
-    WindowType,
+    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, NullTreatment, OrderByExpr, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, WindowSpec, WindowType,
 };
 use seamline_core::plan::Ranking;
 use seamline_core::{Error, Result, SqlState};
@@ -14,9 +14,9 @@ use super::folds::Folds;
 use super::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, WINDOWING_ERROR, refuse, unsupported};
-use crate::parse::fold;
+use crate::parse::{EXCLUSIONS, fold};
 use crate::rel::{Aggregate, Sort, Window};
-use crate::scalar::{Comparison, Frame, Function, Node, Scalar, Unit, WindowFunction};
+use crate::scalar::{Comparison, Exclusion, Frame, Function, Node, Scalar, Unit, WindowFunction};
 use crate::value::Type;
 
 const CLAUSE: Clause = Clause::Grouped("a window function or definition");
@@ -24,6 +24,32 @@ const CLAUSE: Clause = Clause::Grouped("a window function or definition");
 pub fn is_window_function(name: &str) -> bool {
     ranking(name).is_some()
         || "percent_rank cume_dist ntile lag lead first_value last_value nth_value".split(' ').any(|own| own == name)
+}
+
+/// Only the functions that give a value of some other row take `IGNORE NULLS` or `RESPECT NULLS`.
+pub fn check_null_treatment(Call { name, nulls, .. }: &Call) -> Result<()> {
+    match nulls {
+        Some(nulls) if !matches!(&**name, "lag" | "lead" | "first_value" | "last_value" | "nth_value") => {
+            Err(SqlState::NOT_SUPPORTED.error(format!(
+                "{nulls} is not supported for {name}, but only for lag, lead, first_value, last_value and nth_value. \
+                 To keep NULLs out of an aggregate, use FILTER (WHERE x IS NOT NULL)"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The items of a window's `ORDER BY`, and its frame's exclusion, which the parser has put after them.
+fn order_and_exclusion(spec: &WindowSpec) -> (&[OrderByExpr], Exclusion) {
+    let all = [Exclusion::NoOthers, Exclusion::CurrentRow, Exclusion::Group, Exclusion::Ties];
+    match spec.order_by.split_last() {
+        Some((OrderByExpr { expr: Expr::Identifier(Ident { value, quote_style: None, .. }), .. }, order))
+            if let Some(index) = EXCLUSIONS.iter().position(|name| name == value) =>
+        {
+            (order, all[index])
+        }
+        _ => (&spec.order_by, Exclusion::NoOthers),
+    }
 }
 
 fn ranking(name: &str) -> Option<Ranking> {
@@ -71,7 +97,7 @@ impl Binder<'_> {
             return Err(WINDOWING_ERROR.error(format!("window functions are not allowed in {clause}")));
         }
         refuse([
-            (call.distinct, "DISTINCT in a window function"),
+            (call.distinct && !is_aggregate(name), "DISTINCT for a window function that is no aggregate"),
             (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
             (call.filter.is_some() && !is_aggregate(name), "FILTER for a window function that is no aggregate"),
         ])?;
@@ -85,9 +111,16 @@ impl Binder<'_> {
         if is_aggregate(name) {
             let operands = self.within(CLAUSE, |binder| binder.operands(call))?;
             let mut column = |fold: Aggregate| {
-                self.window_column(&over, WindowFunction::Fold(fold.function), fold.ty(), fold.arguments)
+                let (function, ty) = (WindowFunction::of_fold(fold.function, fold.distinct), fold.ty());
+                let keys = fold.order.into_iter().filter(|_| matches!(function, WindowFunction::Distinct(_)));
+                self.window_column(
+                    &over,
+                    function,
+                    ty,
+                    fold.arguments.into_iter().chain(keys.map(|it| it.key)).collect(),
+                )
             };
-            return expand(name, operands, Folds { distinct: false, column: &mut column });
+            return expand(name, operands, Folds { distinct: call.distinct, column: &mut column });
         }
         let arguments = self.within(CLAUSE, |binder| binder.exprs(call.arguments.iter().copied()))?;
         let (function, ty) = match (name, arguments.as_slice()) {
@@ -99,7 +132,7 @@ impl Binder<'_> {
                 Some(..=0) => return Err(INVALID_NTILE.error("argument of ntile must be greater than zero")),
                 Some(buckets) => (WindowFunction::Ntile(buckets), Type::Int),
             },
-            _ => return self.value_of_row(name, arguments, &over),
+            _ => return self.value_of_row(call, arguments, &over),
         };
         Ok(self.window_column(&over, function, ty, Vec::new()))
     }
@@ -111,7 +144,8 @@ impl Binder<'_> {
     }
 
     /// The functions that give a value of some other row.
-    fn value_of_row(&mut self, name: &str, mut arguments: Vec<Value>, over: &Window) -> Result<Scalar> {
+    fn value_of_row(&mut self, call: &Call, mut arguments: Vec<Value>, over: &Window) -> Result<Scalar> {
+        let name = call.name.as_str();
         let count = match arguments.get(1) {
             Some(count) => self.integer_argument(name, count)?,
             None => Some(1),
@@ -126,6 +160,8 @@ impl Binder<'_> {
             }
             _ => return Err(undefined(name, &arguments)),
         };
+        let function =
+            if call.nulls == Some(NullTreatment::IgnoreNulls) { function.ignoring_nulls() } else { function };
         arguments.drain(1..arguments.len().min(2));
         let mut values = self.unify(arguments, name)?;
         let ty = values[0].ty.unbounded();
@@ -134,6 +170,7 @@ impl Binder<'_> {
         Ok(match otherwise {
             _ if count.is_none() => Scalar::null(ty),
             None => found,
+            Some(otherwise) if function.ignores_nulls() => found.or_else(otherwise.cast(ty)),
             Some(otherwise) => self
                 .window_column(over, function, Type::Boolean, vec![Scalar::boolean(true)])
                 .choose(found, otherwise.cast(ty)),
@@ -176,22 +213,23 @@ impl Binder<'_> {
             Some(name) => self.named_window(name)?,
             None => Window::rank(Ranking::RowNumber, Vec::new(), Vec::new()),
         };
-        if spec.window_name.is_some() && !spec.partition_by.is_empty()
-            || !window.order.is_empty() && !spec.order_by.is_empty()
+        let (order, exclusion) = order_and_exclusion(spec);
+        if spec.window_name.is_some() && !spec.partition_by.is_empty() || !window.order.is_empty() && !order.is_empty()
         {
             return Err(WINDOWING_ERROR.error("cannot override the PARTITION BY or ORDER BY of a window"));
         }
         for key in &spec.partition_by {
             window.partition.push(self.scalar(key)?.equality_key()?);
         }
-        for item in &spec.order_by {
+        for item in order {
             window.order.push(self.sort(item)?);
         }
         let default = WindowFrame::default();
         (window.frame, window.ends) = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &window.order)?;
         if window.frame.unit == Unit::Peers && window.order.is_empty() {
-            window.frame = Frame { unit: Unit::Rows, start: None, end: None };
+            window.frame = Frame::new(Unit::Rows, None, None);
         }
+        window.frame.exclusion = exclusion;
         Ok(window)
     }
 
@@ -227,7 +265,7 @@ impl Binder<'_> {
             Following(rows) => rows.as_deref().map(&mut distance).transpose(),
         };
         let unit = if frame.units == WindowFrameUnits::Rows { Unit::Rows } else { Unit::Peers };
-        Ok((Frame { unit, start: end(bounds.0)?, end: end(bounds.1)? }, Vec::new()))
+        Ok((Frame::new(unit, end(bounds.0)?, end(bounds.1)?), Vec::new()))
     }
 
     /// `RANGE` with an offset, and each row's value with those at the ends of its frame.
@@ -275,6 +313,6 @@ impl Binder<'_> {
         }
         let [start, end] = bounds.map(|bound| (!matches!(bound, Preceding(None) | Following(None))).then_some(0));
         let ends = self.unify(ends, "RANGE")?.into_iter().map(Scalar::key).collect();
-        Ok((Frame { unit: Unit::Values { descending, nulls_first }, start, end }, ends))
+        Ok((Frame::new(Unit::Values { descending, nulls_first }, start, end), ends))
     }
 }

@@ -6,6 +6,7 @@
 mod deferred;
 mod demand;
 mod distinct_counts;
+mod first_occurrences;
 mod groups;
 mod lists;
 mod partitions;
@@ -34,7 +35,8 @@ impl Rel {
 fn visit(rel: &mut Rel, demand: &Demand, statistics: &Statistics, spare: &mut usize, ids: &mut Ids) {
     let rewritten = deferred::rewrite(rel, demand, statistics, ids)
         .or_else(|| lists::rewrite(rel, demand, ids))
-        .or_else(|| distinct_counts::rewrite(rel, demand, ids));
+        .or_else(|| distinct_counts::rewrite(rel, demand, ids))
+        .or_else(|| first_occurrences::rewrite(rel, demand, ids));
     if let Some(rewritten) = rewritten {
         let present = rewritten.ids();
         let column = |var: Var| (var, if present.contains(&var.id) { var.into() } else { Scalar::null(var.ty) });

@@ -4,7 +4,7 @@ use super::groups::{Summary, before_ranking, first_rows, full_order};
 use crate::rel::moving_bounds::has_large_groups;
 use crate::rel::small_groups::{MAX_ROWS_PER_GROUP, rows_per_key};
 use crate::rel::{Aggregate, Rel, Sort, Window, keep};
-use crate::scalar::{Frame, Ids, Scalar, Unit, Var, WindowFunction};
+use crate::scalar::{Exclusion, Frame, Ids, Scalar, Unit, Var, WindowFunction};
 use crate::statistics::Statistics;
 
 /// Where the one value of a window function in a partition comes from.
@@ -17,14 +17,17 @@ pub(super) enum Origin {
 
 impl Origin {
     pub fn of(window: &Window) -> Option<Self> {
-        let Frame { unit, start, end } = window.frame;
+        let Frame { unit, start, end, exclusion } = window.frame;
         let is_fixed = |sort: &Sort| sort.key.as_literal().is_some() || window.partition.contains(&sort.key);
         let are_peers = unit == Unit::Peers && window.order.iter().all(is_fixed);
         let [from_start, to_end] = [start, end].map(|bound| bound.is_none() || are_peers);
         let has_own_row = start.unwrap_or(0) <= 0 && end.unwrap_or(0) >= 0 && window.ends.is_empty();
         match window.function {
-            _ if !has_own_row => None,
-            WindowFunction::Fold(fold) if from_start && to_end && !fold.is_ordered() => {
+            _ if !has_own_row || exclusion != Exclusion::NoOthers => None,
+            WindowFunction::Distinct(_) if window.arguments.len() > 1 => None,
+            WindowFunction::Fold(fold) | WindowFunction::Distinct(fold)
+                if from_start && to_end && !fold.is_ordered() =>
+            {
                 window.order.iter().all(|sort| !sort.key.can_fail()).then_some(Self::AllRows)
             }
             WindowFunction::Nth(1) if from_start => Some(Self::FirstRow),
@@ -62,6 +65,9 @@ impl Summary for Lookup<'_> {
         if self.origin == Origin::AllRows {
             let aggregates = self.windows.iter().map(|&(var, window)| match window.function {
                 WindowFunction::Fold(fold) => (var, Aggregate::of(fold, window.arguments.clone())),
+                WindowFunction::Distinct(fold) => {
+                    (var, Aggregate { distinct: true, ..Aggregate::of(fold, window.arguments.clone()) })
+                }
                 _ => unreachable!("only folds read all rows"),
             });
             return rows.aggregate(shown, aggregates.collect());

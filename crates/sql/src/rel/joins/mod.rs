@@ -59,6 +59,11 @@ impl JoinPlanner<'_> {
         self.visit(rel, None, &mut Planning { ids, planned: Vec::new() });
     }
 
+    /// About how many rows a query has, as it is bound.
+    pub(super) fn estimate_rows(&self, rel: &Rel, ids: &mut Ids) -> f64 {
+        self.visit(&mut rel.clone().push(Vec::new()), None, &mut Planning { ids, planned: Vec::new() }).rows
+    }
+
     /// `grouping` is the aggregate right above `rel`, if that can be computed before a join.
     #[recursive]
     fn visit(&self, rel: &mut Rel, grouping: Option<Grouping>, planning: &mut Planning) -> Estimate {

@@ -2,11 +2,13 @@
 //!
 //! From one row to the next, neither end of a frame goes back. So each aggregate takes one pass, however wide its frames.
 
+mod distinct;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_comparator};
-use arrow::compute::{SortOptions, cast, take};
+use arrow::compute::{SortOptions, cast, interleave, take};
 use seamline_core::cancel::checkpoint;
 use seamline_core::plan::{Pick, Ranking};
 use seamline_core::{Changes, Result, terms};
@@ -44,6 +46,12 @@ pub enum WindowFunction {
     },
     /// For a partition's first row, this one of its values that are not NULL; for the others, NULL.
     Pick(Pick),
+    /// These three pass over the rows whose value is NULL, as `IGNORE NULLS` asks.
+    LagNotNull(i64),
+    NthNotNull(i64),
+    LastNotNull,
+    /// A count, a sum or a concatenation of distinct values. Any further arguments are the keys by which those are told apart.
+    Distinct(Fold),
 }
 
 /// The rows that a window function sees. Its ends count from the current row; `None` is unbounded.
@@ -52,7 +60,30 @@ pub struct Frame {
     pub unit: Unit,
     pub start: Option<i64>,
     pub end: Option<i64>,
+    #[serde(default)]
+    pub exclusion: Exclusion,
 }
+
+/// The rows that `EXCLUDE` takes out of a frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Exclusion {
+    #[default]
+    NoOthers,
+    CurrentRow,
+    /// The current row and its peers.
+    Group,
+    /// Its peers alone.
+    Ties,
+}
+
+impl Frame {
+    pub fn new(unit: Unit, start: Option<i64>, end: Option<i64>) -> Self {
+        Self { unit, start, end, exclusion: Exclusion::NoOthers }
+    }
+}
+
+/// The frames of all rows, in the parts into which an exclusion cuts them. Each part has a range for each row, whose ends never go back.
+type Frames = [Vec<Range<usize>>];
 
 /// What the ends of a frame count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,6 +112,28 @@ struct Places {
 }
 
 impl WindowFunction {
+    /// An aggregate, maybe with `DISTINCT`.
+    pub fn of_fold(fold: Fold, distinct: bool) -> Self {
+        match fold {
+            Fold::Count | Fold::Sum | Fold::Concatenate if distinct => Self::Distinct(fold),
+            _ => Self::Fold(fold),
+        }
+    }
+
+    /// The same with `IGNORE NULLS`.
+    pub fn ignoring_nulls(self) -> Self {
+        match self {
+            Self::Lag(rows) if rows != 0 => Self::LagNotNull(rows),
+            Self::Nth(row) => Self::NthNotNull(row),
+            Self::Last => Self::LastNotNull,
+            other => other,
+        }
+    }
+
+    pub fn ignores_nulls(self) -> bool {
+        matches!(self, Self::LagNotNull(_) | Self::NthNotNull(_) | Self::LastNotNull)
+    }
+
     /// The first two arguments number the partitions and the peers.
     pub fn apply(self, frame: Frame, Rows(arguments, ty): Rows) -> Result<ArrayRef> {
         let (places, mut arguments) = (Places::of(&arguments[0], &arguments[1]), &arguments[2..]);
@@ -114,9 +167,16 @@ impl WindowFunction {
                 let behind = |place: &Place| place.row.checked_add_signed(-back as isize);
                 pick(&arguments[0], rows.map(|place| behind(place).filter(|row| place.partition.contains(row))))
             }
-            Self::Nth(nth) => pick(&arguments[0], frames()?.into_iter().map(|mut frame| frame.nth(nth as usize - 1))),
-            Self::Last => pick(&arguments[0], frames()?.into_iter().map(|mut frame| frame.next_back())),
-            Self::Fold(fold) => fold.over(&frames()?, arguments.first(), ty),
+            Self::LagNotNull(back) => {
+                let side = |Place { row, partition, .. }: &Place| {
+                    if back > 0 { partition.start..*row } else { row + 1..partition.end }
+                };
+                nth(&arguments[0], &[rows.map(side).collect()], -back, true)
+            }
+            Self::Nth(row) | Self::NthNotNull(row) => nth(&arguments[0], &frames()?, row, self.ignores_nulls()),
+            Self::Last | Self::LastNotNull => nth(&arguments[0], &frames()?, -1, self.ignores_nulls()),
+            Self::Fold(fold) => fold.over_parts(&frames()?, arguments.first(), ty),
+            Self::Distinct(fold) => distinct::over(fold, &frames()?, &arguments[0], &arguments[1..], ty),
             Self::Pick(which) => {
                 let picked = |Place { row, partition, .. }: &Place| {
                     let values = (*row == partition.start).then(|| partition.clone())?;
@@ -168,10 +228,26 @@ impl Places {
         Self { rows, peer_starts }
     }
 
-    fn frames(&self, frame: Frame, ends: &[ArrayRef]) -> Result<Vec<Range<usize>>> {
+    fn frames(&self, frame: Frame, ends: &[ArrayRef]) -> Result<Vec<Vec<Range<usize>>>> {
         let starts = self.end_of_frames(frame.unit, frame.start, false, ends)?;
         let ends = self.end_of_frames(frame.unit, frame.end, true, ends)?;
-        Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
+        let whole = Vec::from_iter(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)));
+        let excluded = |place: &Place| match frame.exclusion {
+            Exclusion::CurrentRow => place.row..place.row + 1,
+            _ => self.peer_starts[place.peers]..self.peer_starts[place.peers + 1],
+        };
+        let part = |of: &dyn Fn(&Place) -> Range<usize>| {
+            let within = |(part, whole): (Range<usize>, &Range<usize>)| {
+                part.start.clamp(whole.start, whole.end)..part.end.clamp(whole.start, whole.end)
+            };
+            self.rows.iter().map(of).zip(&whole).map(within).collect()
+        };
+        let (before, after) = (|| part(&|it| 0..excluded(it).start), || part(&|it| excluded(it).end..usize::MAX));
+        Ok(match frame.exclusion {
+            Exclusion::NoOthers => vec![whole],
+            Exclusion::CurrentRow | Exclusion::Group => vec![before(), after()],
+            Exclusion::Ties => vec![before(), part(&|it| it.row..it.row + 1), after()],
+        })
     }
 
     /// For each row, the first row of its frame; or with `is_last`, the first row after it.
@@ -211,6 +287,21 @@ impl Fold {
         matches!(self, Self::Concatenate | Self::Pick(_))
     }
 
+    /// It is computed for each part of a frame, and then over those results.
+    fn over_parts(self, frames: &Frames, values: Option<&ArrayRef>, ty: Type) -> Result<ArrayRef> {
+        let mut results = frames.iter().map(|part| self.over(part, values, ty)).collect::<Result<Vec<_>>>()?;
+        let (parts, rows) = (frames.len(), 0..frames[0].len());
+        if parts == 1 {
+            return Ok(results.remove(0));
+        } else if self == Self::Count {
+            let counts = Vec::from_iter(results.iter().map(|counts| natives::<i64>(counts)));
+            return column(ty, rows.map(|row| Some(counts.iter().map(|counts| counts[row]).sum::<i64>())));
+        }
+        let places = Vec::from_iter(rows.clone().flat_map(|row| (0..parts).map(move |part| (part, row))));
+        let results = interleave(&Vec::from_iter(results.iter().map(AsRef::as_ref)), &places)?;
+        self.over(&Vec::from_iter(rows.map(|row| row * parts..(row + 1) * parts)), Some(&results), ty)
+    }
+
     fn over(self, frames: &[Range<usize>], values: Option<&ArrayRef>, ty: Type) -> Result<ArrayRef> {
         let Some(values) = values else { return column(ty, frames.iter().map(|frame| Some(frame.len() as i64))) };
         let counts = totals((0..values.len()).map(|row| values.is_valid(row).into()));
@@ -219,7 +310,7 @@ impl Fold {
         match self {
             Self::Count => column(ty, frames.iter().map(|frame| Some(count(frame) as i64))),
             Self::Sum if ty == Type::Bytea => {
-                let (values, mut sum, mut summed) = (values.as_binary::<i32>(), BTreeMap::new(), 0..0);
+                let (values, mut sum, mut summed) = (values.as_binary::<i32>(), TermSum::default(), 0..0);
                 column(
                     ty,
                     filled.map(|frame| {
@@ -228,13 +319,10 @@ impl Fold {
                             .map(|row| (row, 1))
                             .chain((summed.start..frame.start).map(|row| (row, -1)));
                         for (row, sign) in moves.filter(|&(row, _)| values.is_valid(row)) {
-                            terms::decode(values.value(row))
-                                .for_each(|(bucket, amount)| *sum.entry(bucket).or_default() += sign * amount);
+                            sum.add(values.value(row), sign);
                         }
                         summed = frame.clone();
-                        let mut bytes = Vec::new();
-                        terms::encode(&mut Vec::from_iter(sum.clone()), &mut bytes);
-                        Some(bytes)
+                        Some(sum.encode())
                     }),
                 )
             }
@@ -271,6 +359,42 @@ impl Fold {
             }
         }
     }
+}
+
+/// A sum of [`terms`]: the amount in each bucket.
+#[derive(Default)]
+struct TermSum(BTreeMap<i32, i128>);
+
+impl TermSum {
+    fn add(&mut self, value: &[u8], sign: i128) {
+        terms::decode(value).for_each(|(bucket, amount)| *self.0.entry(bucket).or_default() += sign * amount);
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        terms::encode(&mut Vec::from_iter(self.0.clone()), &mut bytes);
+        bytes
+    }
+}
+
+/// The value at one `place` of each frame: 1 is its first, and -1 its last.
+fn nth(values: &ArrayRef, frames: &Frames, place: i64, skips_nulls: bool) -> Result<ArrayRef> {
+    let nulls = values.logical_nulls().filter(|_| skips_nulls);
+    // The rows that count, and how many of them are before each row.
+    let counted = nulls.map(|nulls| (Vec::from_iter(nulls.valid_indices()), totals(nulls.iter().map(i128::from))));
+    let index = |row: usize| counted.as_ref().map_or(row, |(_, before)| before[row] as usize);
+    let find = |row: usize| {
+        let mut parts = frames.iter().map(|part| index(part[row].start)..index(part[row].end));
+        let mut skipped = place.unsigned_abs() as usize - 1;
+        let in_part = |mut part: Range<usize>| {
+            let own = skipped;
+            skipped = skipped.saturating_sub(part.len());
+            if place > 0 { part.nth(own) } else { part.nth_back(own) }
+        };
+        let found = if place > 0 { parts.find_map(in_part) } else { parts.rev().find_map(in_part) }?;
+        Some(counted.as_ref().map_or(found, |(rows, _)| rows[found]))
+    };
+    pick(values, (0..values.len()).map(find))
 }
 
 /// The sum of the first 0, 1, 2, ... amounts.
