@@ -9,6 +9,15 @@ from shop import CUSTOMERS, orders
 
 SAME = "FROM orders p WHERE p.status = o.status"
 LAST_DAY = f"{SAME} AND p.placed BETWEEN o.placed - interval '1 day' AND o.placed"
+BANDS = [
+    "p.placed > o.placed AND p.placed <= o.placed + interval '5 hours'",
+    "p.placed > o.placed AND extract(epoch FROM p.placed - o.placed) / 3600 < 5",
+    "p.quantity < o.quantity - 3",
+    "p.quantity >= o.quantity + 9",
+    "o.quantity - p.quantity BETWEEN 2 AND 3",
+    "p.quantity > o.quantity AND p.quantity < o.quantity + 1",
+    "CASE WHEN p.rush THEN p.quantity > o.quantity + 1 END AND p.quantity < o.quantity + 4",
+]
 #: Arrays with duplicates and NULLs, and some that are empty or NULL.
 TEAMS = """(SELECT id AS team, tier, region,
     CASE WHEN id % 11 > 0 THEN (ARRAY[id, tier, tier * 2, id % 7, id])[:id % 6] END AS members
@@ -49,6 +58,13 @@ VIEWS = {
         f"""SELECT id, CASE WHEN quantity <> 0 THEN EXISTS (SELECT {SAME} AND p.customer BETWEEN 99 / o.quantity
             AND 3 + 99 / o.quantity) END
             FROM orders o""",
+        f"SELECT id, (SELECT count(*) {SAME} AND o.placed - p.placed BETWEEN '0' AND '1 day') FROM orders o",
+        f"SELECT id, (SELECT min(p.id) {SAME} AND abs(o.quantity - p.quantity) < 3) FROM orders o",
+        f"SELECT id, (SELECT count(*) {SAME} AND p.placed::date - o.placed::date > 2) FROM orders o",
+        f"SELECT rush, sum((SELECT count(*) {LAST_DAY})) FROM orders o GROUP BY 1",
+        f"SELECT quantity, (SELECT count(*) {LAST_DAY}) AS n FROM orders o ORDER BY 2 DESC, 1 LIMIT 9",
+        *(f"SELECT id, EXISTS (SELECT {SAME} AND {band}) FROM orders o" for band in BANDS),
+        *(f"SELECT id FROM orders o WHERE placed < now() AND NOT EXISTS (SELECT {SAME} AND {it})" for it in BANDS),
     ],
     "arrays": [
         *(
@@ -129,6 +145,14 @@ def test_an_error_is_raised_only_for_a_row_that_reaches_it(oracle, query):
     with refused("22012"):
         oracle.cluster.sql("SELECT * FROM v")
     oracle.run("UPDATE t SET n = 4 WHERE id = 2", "SELECT * FROM v")
+
+
+def test_exists_meets_only_the_nearest_row_if_bands_are_wide(cluster):
+    cluster.sql("CREATE TABLE t AS SELECT id FROM generate_series(1, 50000) id")
+    for width, is_narrowed in {900: True, 3: False}.items():
+        query = f"SELECT id FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.id - a.id BETWEEN 1 AND {width})"
+        plan = str(cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+        assert "range join" in plan and ("window over" in plan) == is_narrowed, plan
 
 
 def test_a_band_is_a_window_only_if_there_are_about_as_many_bands_as_rows(cluster):

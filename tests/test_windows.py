@@ -168,6 +168,15 @@ def test_lists_of_distinct_values_are_in_order_and_equal_rows_count_once(cluster
             assert sorted(map(tuple, cluster.sql(read))) == rows, read
 
 
+def test_an_exclusion_is_kept_in_stored_queries(oracle):
+    total = "sum(n) OVER (ORDER BY n RANGE BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES)"
+    oracle.run("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1), (2), (2)")
+    oracle.run(f"CREATE VIEW v AS SELECT {total} FROM t")
+    oracle.run("ALTER TABLE t RENAME TO u", f"CREATE TABLE copy AS SELECT n, {total} FROM u GROUP BY n")
+    oracle.run("SELECT * FROM v", "SELECT * FROM copy", f"SELECT DISTINCT {total} FROM u ORDER BY {total}")
+    oracle.same_as_read_and_view(oracle.cluster.value("SELECT pg_get_viewdef('v'::regclass)").rstrip(";"))
+
+
 def test_what_takes_no_null_treatment_is_refused_with_the_spelling_that_works(cluster):
     cluster.sql("CREATE TABLE t (n int)")
     for call in ["array_agg(n IGNORE NULLS)", "sum(n) IGNORE NULLS OVER ()", "abs(n) RESPECT NULLS"]:

@@ -80,8 +80,13 @@ fn a_window_of_bounded_reach_is_computed_only_around_a_change() {
 fn a_window_that_reads_distant_rows_is_computed_only_around_a_change_that_leaves_their_values_alone() {
     for_seeds(12, |seed| async move {
         let (order, functions) = (vec![SortKey::ascending(0)], vec![Op::Slow(1).of(&[0])]);
-        let distant = [true, false]
-            .map(|is_before| Distant { is_before, best: Best::Greatest, count: 1, column: 1, skips_nulls: true });
+        let distant = [true, false].map(|is_before| Distant {
+            is_before,
+            best: Best::Greatest,
+            count: 1,
+            column: 1,
+            skips_nulls: true,
+        });
         let reach = Some(Reach { distant: distant.into(), ..Reach::default() });
         let window = |long: Box<Plan>, short: Box<Plan>| {
             let input = Box::new(Plan::Union(vec![*long, *short]));

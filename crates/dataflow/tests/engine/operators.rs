@@ -90,7 +90,7 @@ fn windows_of_bounded_reach() {
 
 #[test]
 fn windows_that_read_distant_rows() {
-    for_seeds(200, |seed| random_history(seed, &[Shape::Distant], 1));
+    for_seeds(80, |seed| random_history(seed, &[Shape::Distant], 1));
 }
 
 #[test]

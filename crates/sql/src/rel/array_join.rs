@@ -136,6 +136,13 @@ impl<'a> ArrayTest<'a> {
     }
 }
 
+/// Whether one of `tests` can give a key to a join of inputs with these columns, whatever guards it.
+pub(super) fn has_key(tests: &[Scalar], inputs: [&BTreeSet<Id>; 2]) -> bool {
+    let is_of = |array: &Scalar, input| reads_only(array, input) && !array.columns().is_empty() && !can_fail(array);
+    let mut found = tests.iter().filter_map(ArrayTest::of);
+    found.any(|it| (0..2).any(|side| is_of(it.arrays[0], inputs[side]) && is_of(it.arrays[1], inputs[1 - side])))
+}
+
 impl Rel {
     /// Rewrites each such join of a query whose tests have been pushed down.
     #[recursive]

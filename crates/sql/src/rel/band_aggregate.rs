@@ -1,7 +1,7 @@
-//! A correlated aggregate over a band, such as a count of the hour before each row, as a window function.
+//! A correlated aggregate over a [band](super::band), such as a count of the hour before each row, as a window function.
 //!
 //! A [range join](super::range_join) forms a pair for each row of each band. A window passes over the rows once, however wide
-//! the bands are. So the subquery's rows and the *questions*, which are the outer query's distinct values, are put in one order.
+//! the bands are. So the subquery's rows and the *questions*, which are the outer query's rows or their distinct values, are put in one order.
 //! Each question then has its band as its frame, in which the other questions count for nothing.
 //!
 //! A change makes a window compute its neighbours again, be they questions or not. So this pays only if there are about as many
@@ -12,104 +12,19 @@ use std::collections::BTreeSet;
 use seamline_core::RelationId;
 use seamline_core::plan::Ranking;
 
+use super::band::Band;
 use super::keys::reads_only;
 use super::{Aggregate, JoinPlanner, Rel, Sort, Source, Window, keep};
-use crate::scalar::{
-    Arithmetic, Calendar, Comparison, Fold, Frame, Function, Id, Ids, Node, Scalar, Unit, Var, WindowFunction,
-};
-use crate::value::rows::reader;
-use crate::value::{Interval, Type};
+use crate::scalar::{Arithmetic, Comparison, Fold, Frame, Function, Ids, Scalar, Unit, Var, WindowFunction};
+use crate::value::Type;
 
 /// The most rows for each question with which a window is chosen.
 const MAX_ROWS_PER_QUESTION: f64 = 8.0;
 
-/// What a subquery's tests ask of its rows. Each pair has the subquery's value, and then the outer query's.
-#[derive(Default)]
-struct Band {
-    keys: Vec<[Scalar; 2]>,
-    /// Tests of the subquery's rows alone.
-    filters: Vec<Scalar>,
-    /// The [positions](Scalar::position) that are compared.
-    positions: Option<[Scalar; 2]>,
-    /// The least and the most by which a row's position may exceed a question's.
-    ends: [Option<i128>; 2],
-    /// The compared values that can fail, as by overflow.
-    fallible: [Vec<Scalar>; 2],
-}
-
-/// An integer or a time as a position that can't fail, and a constant that is added to that.
-fn as_offset(value: &Scalar) -> Option<(Scalar, i128)> {
-    let is_time = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
-    (value.ty.is_integer() || is_time(value.ty)).then_some(())?;
-    let (sign, base, amount) = match (&value.node, value.arguments()) {
-        (Node::Call(Function::Arithmetic(Arithmetic::Add) | Function::Calendar(Calendar::Add), _), [base, amount]) => {
-            (1, base, amount)
-        }
-        (
-            Node::Call(Function::Arithmetic(Arithmetic::Subtract) | Function::Calendar(Calendar::Subtract), _),
-            [base, amount],
-        ) => (-1, base, amount),
-        (Node::Call(Function::Cast, _), [from])
-            if value.is_lossless_cast() || is_time(from.ty) && value.ty != Type::Date =>
-        {
-            return as_offset(from);
-        }
-        _ => return value.position().filter(|it| !it.can_fail()).map(|position| (position, 0)),
-    };
-    let text = amount.as_literal()??;
-    let amount = match (base.ty, amount.ty) {
-        (_, Type::Interval) => reader::<Interval>(&amount.constant().ok()?)(0).filter(|it| it.months == 0)?,
-        (Type::Date, _) => Interval { months: 0, days: text.parse().ok()?, micros: 0 },
-        _ => Interval { months: 0, days: 0, micros: text.parse().ok()? },
-    };
-    as_offset(base).map(|(position, offset)| (position, offset + sign * amount.span()))
-}
-
 impl Band {
-    fn of(tests: &[Scalar], own: &BTreeSet<Id>, outer: &BTreeSet<Id>) -> Option<Self> {
-        let mut band = Self::default();
-        for test in tests {
-            let Node::Call(Function::Compare(comparison), sides) = &test.node else { return None };
-            let is_of = |side: &Scalar, ids| reads_only(side, ids) && !side.columns().is_empty();
-            let (sides, comparison) =
-                [([&sides[0], &sides[1]], *comparison), ([&sides[1], &sides[0]], comparison.flip())]
-                    .into_iter()
-                    .find(|([a, b], _)| is_of(a, own) && is_of(b, outer))?;
-            match comparison {
-                Comparison::NotEqual => return None,
-                Comparison::Equal | Comparison::Same => {
-                    (!test.can_fail()).then_some(())?;
-                    band.filters.extend((comparison == Comparison::Equal).then(|| sides[0].is_null().not()));
-                    band.keys.push(sides.map(Scalar::clone));
-                }
-                _ => band.narrow(sides, comparison)?,
-            }
-        }
-        band.filters.push(band.positions.as_ref()?[0].is_null().not());
-        Some(band)
-    }
-
-    /// Adds an inequality, if it compares the same two values as those before it.
-    fn narrow(&mut self, sides: [&Scalar; 2], comparison: Comparison) -> Option<()> {
-        let ((own, own_offset), (outer, offset)) = (as_offset(sides[0])?, as_offset(sides[1])?);
-        let (positions, offset) = ([own, outer], offset - own_offset);
-        (*self.positions.get_or_insert(positions.clone()) == positions && offset.abs() < 1 << 62).then_some(())?;
-        let [low, high] = &mut self.ends;
-        match comparison {
-            Comparison::AtLeast | Comparison::Greater => {
-                *low = (*low).max(Some(offset + i128::from(comparison == Comparison::Greater)))
-            }
-            _ => *high = high.iter().copied().chain([offset - i128::from(comparison == Comparison::Less)]).min(),
-        }
-        for (fallible, side) in self.fallible.iter_mut().zip(sides) {
-            fallible.extend(side.can_fail().then(|| side.clone()));
-        }
-        Some(())
-    }
-
     /// The position of a row of one side, which raises the errors that the tests would.
     fn position(&self, side: usize) -> Scalar {
-        let position = self.positions.as_ref().expect("a band has an inequality")[side].clone();
+        let position = self.positions()[side].clone();
         self.fallible[side].iter().fold(position, |position, value| position.only_if(value.is_null().not()))
     }
 
@@ -220,6 +135,15 @@ impl Rel {
         Some(Self::Union(columns, branches).windows(windows).filter(tests).project(shown))
     }
 
+    /// The rows of `outer`, each with the results of this subquery, if that is such an aggregate. It saves a join.
+    pub fn beside_bands(&self, outer: &Self, planner: &JoinPlanner, ids: &mut Ids) -> Option<Self> {
+        let Self::Aggregate { input, keys, aggregates } = self else { return None };
+        let is_plain =
+            keys.iter().all(|key| key.1.as_literal().is_some()) && !self.is_volatile() && !outer.is_volatile();
+        (is_plain && self.clone().lift(&outer.ids(), ids).is_none()).then_some(())?;
+        input.clone().aggregate(Vec::new(), aggregates.clone()).aggregate_bands(outer, planner, ids)
+    }
+
     fn relations(&self) -> BTreeSet<RelationId> {
         match self {
             Self::Scan(Source::Relation(id, _), _) => [*id].into(),
@@ -232,6 +156,10 @@ impl Rel {
 fn pays(rows: &Rel, questions: &Rel, planner: &JoinPlanner, ids: &mut Ids) -> bool {
     match planner.statistics.is_empty() {
         true => rows.relations() == questions.relations(),
-        false => planner.estimate_rows(rows, ids) <= MAX_ROWS_PER_QUESTION * planner.estimate_rows(questions, ids),
+        false => {
+            let [rows, questions] =
+                [rows, questions].map(|rel| planner.estimate_rows(&rel.clone().push(Vec::new()), ids));
+            rows <= MAX_ROWS_PER_QUESTION * questions
+        }
     }
 }

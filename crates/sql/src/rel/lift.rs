@@ -9,7 +9,7 @@ use recursive::recursive;
 use seamline_core::plan::Ranking;
 
 use super::keys::reads_only;
-use super::{JoinKind, Rel, Window, range_join};
+use super::{JoinKind, Rel, Window, array_join, range_join};
 use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar, Var};
 
 impl Rel {
@@ -85,7 +85,7 @@ impl Rel {
         }
     }
 
-    /// Like [`Self::lift`], for a subquery that may fail only for the outer rows that pass `guard`, if its tests make a range join.
+    /// Like [`Self::lift`], for a subquery that may fail only for the outer rows that pass `guard`, if its tests make a join on ranges or arrays.
     pub fn lift_guarded(self, outer: &BTreeSet<Id>, guard: &Scalar, ids: &mut Ids) -> Option<(Self, Vec<Scalar>)> {
         let (rel, mut tests) = self.lift(outer, ids)?;
         (!rel.can_fail() && !tests.iter().any(|test| test.may_be_key() && test.can_fail())).then_some(())?;
@@ -97,7 +97,10 @@ impl Rel {
             }
             *test = test.clone().only_if(guard.clone());
         }
-        range_join::ranges(&tests, outer, &rel.ids()).map(|_| (rel, tests))
+        let inputs = [outer, &rel.ids()];
+        let has_few_pairs =
+            range_join::ranges(&tests, inputs[0], inputs[1]).is_some() || array_join::has_key(&tests, inputs);
+        has_few_pairs.then_some((rel, tests))
     }
 }
 

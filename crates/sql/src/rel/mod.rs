@@ -6,11 +6,14 @@
 
 mod array_join;
 mod as_of;
+mod band;
 mod band_aggregate;
+mod band_exists;
 mod canonical;
 mod clock;
 mod clock_errors;
 mod decorrelate;
+mod differences;
 mod early_values;
 mod extract_early;
 mod failing_rows;
@@ -480,6 +483,7 @@ impl Rel {
         rel.join_on_elements(ids);
         if planner.broadcasts != Broadcasts::Inapplicable {
             rel.rewrite_idioms(columns, planner.statistics, ids);
+            rel.narrow_bands(planner, ids);
             rel.group_early();
         }
         planner.plan(&mut rel, ids);

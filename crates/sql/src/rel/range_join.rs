@@ -9,6 +9,7 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{self, Plan};
 
 use super::Rel;
+use super::differences::as_comparisons;
 use super::keys::reads_only;
 use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
@@ -104,7 +105,10 @@ impl<'a> Bound<'a> {
 
 /// For each input, the positions of the low and the high end of a range, if `tests` imply that the two overlap.
 pub(super) fn ranges(tests: &[Scalar], left: &BTreeSet<Id>, right: &BTreeSet<Id>) -> Option<[[Scalar; 2]; 2]> {
-    let bounds = tests.iter().flat_map(|test| Bound::all(test, [left, right]));
+    // What follows from a difference is guarded, as only the difference itself may fail.
+    let implied = tests.iter().filter_map(|test| as_comparisons(test.without_guards(), right)).flatten();
+    let implied = Vec::from_iter(implied.map(|test| test.only_if(Scalar::boolean(true))));
+    let bounds = tests.iter().chain(&implied).flat_map(|test| Bound::all(test, [left, right]));
     let (below, above): (Vec<_>, Vec<_>) = bounds.partition(|bound| bound.inequality.is_below);
     let choices = below.iter().flat_map(|low| above.iter().map(move |high| (low, high))).filter_map(|(low, high)| {
         let ends = [[low.end(0, high)?, high.end(0, low)?], [high.end(1, low)?, low.end(1, high)?]];

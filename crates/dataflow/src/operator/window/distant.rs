@@ -11,8 +11,8 @@ use std::ops::Range;
 use arrow::array::Array;
 use parking_lot::Mutex;
 use seamline_core::plan::{Best, Distant, SortKey};
-use seamline_core::{Extent, Result};
-use seamline_store::{Cut, Direction, Key, Layout, Rows, Sorted, Trace};
+use seamline_core::{Changes, Extent, Partition, Result};
+use seamline_store::{Cut, Direction, Key, Layout, Page, Rows, Sorted, Trace};
 
 use super::segment::Segment;
 use crate::Host;
@@ -60,7 +60,7 @@ pub struct Search<'a> {
 
 /// Some rows, to be compared as a search does.
 struct Scored<'a> {
-    rows: &'a Sorted,
+    rows: &'a Changes,
     order: Rows<'a>,
     wanted: Distant,
 }
@@ -68,7 +68,7 @@ struct Scored<'a> {
 impl Scored<'_> {
     /// The rows that are inserted, and may be wanted.
     fn eligible(&self) -> Vec<usize> {
-        let (changes, Distant { column, skips_nulls, .. }) = (self.rows.changes(), self.wanted);
+        let (changes, Distant { column, skips_nulls, .. }) = (self.rows, self.wanted);
         let nulls = changes.columns[column].logical_nulls().filter(|_| skips_nulls);
         let is_eligible = |&row: &usize| changes.weights[row] > 0 && nulls.as_ref().is_none_or(|it| it.is_valid(row));
         (0..changes.len()).filter(is_eligible).collect()
@@ -141,9 +141,9 @@ impl<'a> Search<'a> {
         for (bound, part) in parts {
             let mut rest = range.clone();
             while self.is_beaten_by(&bound)
-                && let Some(rows) = self.next_page(&part, &mut rest).await?
+                && let Some(page) = self.next_page(&part, &mut rest).await?
             {
-                self.check(trace, &rows).await?;
+                self.check(trace, &page.sorted(None)).await?;
             }
         }
         Ok(())
@@ -164,12 +164,18 @@ impl<'a> Search<'a> {
         Ok(own.is_full() || nearby.range == *range)
     }
 
+    /// The score of the best row that one run inserts in `range`.
     async fn bound(&self, part: &Trace, range: &Range<Key>) -> Result<Option<Score>> {
         let (mut rest, mut bounds) = (range.clone(), Vec::new());
-        while let Some(rows) = self.next_page(part, &mut rest).await? {
-            let scored = self.scored(&rows);
-            bounds
-                .extend(scored.eligible().into_iter().min_by(|&a, &b| scored.compare(a, b)).map(|it| scored.score(it)));
+        while let Some(page) = self.next_page(part, &mut rest).await? {
+            let rows = match self.wanted.best {
+                Best::Earliest | Best::Latest => page.sorted(None).changes().clone(),
+                Best::Least | Best::Greatest => page.changes(Some(&[self.wanted.column])),
+            };
+            let partitions = vec![range.start.partition(); rows.len()];
+            let scored = self.scored(&partitions, &rows);
+            let best = scored.eligible().into_iter().min_by(|&a, &b| scored.compare(a, b));
+            bounds.extend(best.map(|row| scored.score(row)));
         }
         Ok(bounds.into_iter().min())
     }
@@ -177,7 +183,7 @@ impl<'a> Search<'a> {
     /// Adds the best of some rows of one run that are still there in the whole `trace`. They are looked up from the best on, until
     /// so many have turned out to be retracted that it is cheaper to read all that lies between them.
     async fn check(&mut self, trace: &Trace, rows: &Sorted) -> Result<()> {
-        let (scored, places) = (self.scored(rows), rows.rows(self.layout));
+        let (scored, places) = (self.scored(rows.partitions(), rows.changes()), rows.rows(self.layout));
         let (mut untried, mut count) = (scored.eligible(), self.wanted.count as usize + 1);
         let Some((&first, &last)) = untried.first().zip(untried.last()) else { return Ok(()) };
         let span = places.key(first)..places.key(last).successor();
@@ -195,13 +201,13 @@ impl<'a> Search<'a> {
     }
 
     async fn read(&mut self, trace: &Trace, mut range: Range<Key>) -> Result<()> {
-        while let Some(rows) = self.next_page(trace, &mut range).await? {
-            self.add(&rows);
+        while let Some(page) = self.next_page(trace, &mut range).await? {
+            self.add(&page.sorted(None));
         }
         Ok(())
     }
 
-    async fn next_page(&self, trace: &Trace, rest: &mut Range<Key>) -> Result<Option<Sorted>> {
+    async fn next_page(&self, trace: &Trace, rest: &mut Range<Key>) -> Result<Option<Page>> {
         while !rest.is_empty() {
             let page = trace.page(&self.host.store, rest, self.page_rows(trace), Cut::Anywhere).await?;
             rest.start = page.end.clone();
@@ -209,7 +215,7 @@ impl<'a> Search<'a> {
                 tokio::task::yield_now().await;
             }
             if page.rows() > 0 {
-                return Ok(Some(page.sorted(None)));
+                return Ok(Some(page));
             }
         }
         Ok(None)
@@ -221,8 +227,15 @@ impl<'a> Search<'a> {
 
     /// Adds the best of some rows that are there.
     fn add(&mut self, rows: &Sorted) {
-        let scored = self.scored(rows);
-        for row in scored.take_best(&mut scored.eligible(), self.wanted.count as usize) {
+        let (scored, mut is_kept) = (self.scored(rows.partitions(), rows.changes()), vec![false; rows.len()]);
+        scored
+            .take_best(&mut scored.eligible(), self.wanted.count as usize)
+            .into_iter()
+            .for_each(|row| is_kept[row] = true);
+        // A slice would hold on to the whole page.
+        let rows = rows.filter(&is_kept.into());
+        let scored = self.scored(rows.partitions(), rows.changes());
+        for row in 0..rows.len() {
             let own = rows.slice(row..row + 1);
             let replaced = self.best.insert(scored.score(row), own).map_or(0, |it| it.changes().weights[0]);
             self.copies += rows.changes().weights[row] - replaced;
@@ -242,15 +255,14 @@ impl<'a> Search<'a> {
         !self.is_full() || self.best.last_key_value().is_some_and(|(worst, _)| score < worst)
     }
 
-    fn scored<'r>(&self, rows: &'r Sorted) -> Scored<'r> {
+    fn scored<'r>(&self, partitions: &'r [Partition], rows: &'r Changes) -> Scored<'r> {
         let Distant { best, column, .. } = self.wanted;
         let order = match best {
-            Best::Earliest | Best::Latest => rows.rows(self.layout),
+            Best::Earliest | Best::Latest => self.layout.order(),
             Best::Least | Best::Greatest => {
-                let by = SortKey { column, descending: best == Best::Greatest, nulls_first: false };
-                Rows::new(rows.partitions(), &rows.changes().columns, &[by])
+                &[SortKey { column, descending: best == Best::Greatest, nulls_first: false }]
             }
         };
-        Scored { rows, order, wanted: self.wanted }
+        Scored { rows, order: Rows::new(partitions, &rows.columns, order), wanted: self.wanted }
     }
 }

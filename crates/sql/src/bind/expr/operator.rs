@@ -154,6 +154,11 @@ impl Binder<'_> {
                 }
                 is_safe_in_view = !rewritten.can_fail();
                 break;
+            } else if let Some((Value::Typed(span), limit)) = in_seconds.filter(|_| self.in_view)
+                && matches!(span.node, Node::Call(Function::Calendar(Calendar::Difference), _))
+            {
+                // In this form it can bound a range join.
+                return self.compare(comparison, span.into(), limit);
             }
         }
         let (left, right) = self.comparable(comparison, left, right)?;

@@ -14,7 +14,7 @@ use super::unnest;
 use crate::bind::{Binder, MAX_OPERATORS, bounded};
 use crate::error::{refuse, unsupported};
 use crate::rel::{Aggregate, Broadcasts, JoinKind, JoinPlanner, Reach, Rel, Source};
-use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
+use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Ids, Node, Scalar, Var};
 use crate::statistics::Statistics;
 use crate::value::Type;
 
@@ -468,12 +468,15 @@ impl Binder<'_> {
             if is_loose || guard.is_some() && (outer.is_volatile() || subquery.rel.is_volatile()) {
                 subquery.refuse_errors();
             }
+            let is_for_all = guard.is_none() && subquery.kind == JoinKind::Left && subquery.tests.is_empty();
+            let windowed = self
+                .with_planner(|planner, ids| subquery.rel.beside_bands(&joined, planner.filter(|_| is_for_all)?, ids));
             let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
                 None => self.decorrelate(std::mem::replace(&mut subquery.rel, Rel::unit()), &outer)?,
             };
             let subquery = subquery.decorrelated(own);
-            joined = bounded(subquery.join_to(joined))?;
+            joined = bounded(windowed.unwrap_or_else(|| subquery.join_to(joined)))?;
             earlier.push(match stand_in {
                 Some(stand_in) => self.decorrelate_stand_in(stand_in, &rel, &earlier, loose_guard)?,
                 None => Decorrelated { subquery, depth: depth + 1, is_guarded_stand_in: false },
@@ -539,10 +542,15 @@ impl Binder<'_> {
 
     /// The same, by way of the distinct values that the subquery reads of `outer`.
     fn for_domain(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
+        self.with_planner(|planner, ids| subquery.decorrelate(outer, planner, ids))
+    }
+
+    /// Calls `plan` with what estimates rows, if this is a view.
+    fn with_planner<T>(&mut self, plan: impl FnOnce(Option<&JoinPlanner>, &mut Ids) -> T) -> T {
         let (catalog, unknown) = (self.context.catalog, Statistics::default());
         let planner =
             JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts: Broadcasts::Never };
-        subquery.decorrelate(outer, self.in_view.then_some(&planner), &mut self.ids)
+        plan(self.in_view.then_some(&planner), &mut self.ids)
     }
 
     /// The rows of `rel` that pass. The tests without subqueries go first, so that those have less to do.

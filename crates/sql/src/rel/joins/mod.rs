@@ -59,9 +59,9 @@ impl JoinPlanner<'_> {
         self.visit(rel, None, &mut Planning { ids, planned: Vec::new() });
     }
 
-    /// About how many rows a query has, as it is bound.
+    /// About how many rows a query has, whose tests have been pushed down.
     pub(super) fn estimate_rows(&self, rel: &Rel, ids: &mut Ids) -> f64 {
-        self.visit(&mut rel.clone().push(Vec::new()), None, &mut Planning { ids, planned: Vec::new() }).rows
+        self.visit(&mut rel.clone(), None, &mut Planning { ids, planned: Vec::new() }).rows
     }
 
     /// `grouping` is the aggregate right above `rel`, if that can be computed before a join.
