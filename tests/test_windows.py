@@ -174,7 +174,9 @@ def test_an_exclusion_is_kept_in_stored_queries(oracle):
     oracle.run(f"CREATE VIEW v AS SELECT {total} FROM t")
     oracle.run("ALTER TABLE t RENAME TO u", f"CREATE TABLE copy AS SELECT n, {total} FROM u GROUP BY n")
     oracle.run("SELECT * FROM v", "SELECT * FROM copy", f"SELECT DISTINCT {total} FROM u ORDER BY {total}")
-    oracle.same_as_read_and_view(oracle.cluster.value("SELECT pg_get_viewdef('v'::regclass)").rstrip(";"))
+    oracle.same_as_read_and_view(
+        oracle.cluster.value("SELECT pg_get_viewdef('v'::regclass)").replace("public.", "").rstrip(";")
+    )
 
 
 def test_what_takes_no_null_treatment_is_refused_with_the_spelling_that_works(cluster):
