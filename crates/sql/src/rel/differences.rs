@@ -26,7 +26,7 @@ pub(super) fn as_comparisons(test: &Scalar, plain: &BTreeSet<Id>) -> Option<Vec<
     let (Function::Compare(comparison), [a, b]) = call_of(test)? else { return None };
     let (mut value, comparison, limit) =
         if b.as_literal().is_some() { (a, comparison, b) } else { (b, comparison.flip(), a) };
-    let text = limit.as_literal()??;
+    let text = limit.as_literal()?.filter(|_| comparison != Comparison::Same)?;
     let amount = match call_of(value)? {
         (Function::Key, [span]) if span.ty == Type::Interval => {
             value = span;

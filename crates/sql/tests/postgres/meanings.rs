@@ -29,8 +29,9 @@ const GROUP_ROWS: usize = 4;
 const IN_A_ZONE: &str = "/* in a zone */";
 
 /// The functions that no view has, or only one on a followed table or with a join on ranges or arrays.
-const OUT_OF_REACH: &str = "Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
-    Arrays.Common Arrays.Distinct Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
+const OUT_OF_REACH: &str = "Arrays.Common Arrays.Distinct \
+    Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
+    Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
     UnsupportedOnError";
 
 /// One line of `values.txt`: a name, a type unless that is the name, and the values between bars.
