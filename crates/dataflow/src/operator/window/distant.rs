@@ -31,9 +31,12 @@ enum Score {
     Falling(Reverse<Key>),
 }
 
+/// For a stored segment and a search, the score of its best row, if it has any that may be wanted.
+type Bounds = BTreeMap<(Extent, Distant), Option<Score>>;
+
 /// The bounds of stored segments, and the bytes that they take. Segments never change, so no entry can be stale.
 #[derive(Default)]
-pub struct BoundsCache(Mutex<(BTreeMap<(Extent, Distant), Option<Score>>, usize)>);
+pub struct BoundsCache(Mutex<(Bounds, usize)>);
 
 impl BoundsCache {
     fn keep(&self, name: (Extent, Distant), bound: Option<Score>) {

@@ -30,6 +30,9 @@ const MIN_MARGIN_ROWS: usize = 16;
 /// How many searches for the same distant rows are remembered. An update goes back only by a margin, so a few will do.
 const REMEMBERED_SEARCHES: usize = 3;
 
+/// A search, and the range that it has covered.
+type Searched<'a> = (Range<Key>, Search<'a>);
+
 pub struct LongGroup<'a> {
     host: &'a Host,
     window: &'a Window,
@@ -44,8 +47,8 @@ pub struct LongGroup<'a> {
     rows_before: (Key, Totals),
     /// A number of the first `changes`, and their totals.
     changes_before: (usize, Totals),
-    /// The latest searches for distant rows, without the changes or with them, each with the range that it has covered.
-    searches: BTreeMap<(Distant, bool), Vec<(Range<Key>, Search<'a>)>>,
+    /// The latest searches for distant rows, without the changes or with them.
+    searches: BTreeMap<(Distant, bool), Vec<Searched<'a>>>,
 }
 
 /// A segment that is long enough.
