@@ -13,8 +13,9 @@ use super::folds::Folds;
 use super::unnest;
 use crate::bind::{Binder, MAX_OPERATORS, bounded};
 use crate::error::{refuse, unsupported};
-use crate::rel::{Aggregate, JoinKind, Reach, Rel, Source};
-use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
+use crate::rel::{Aggregate, Broadcasts, JoinKind, JoinPlanner, Reach, Rel, Source};
+use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Ids, Node, Scalar, Var};
+use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// The longest chain of subqueries in which each is guarded by the result of the one before. A guard copies the
@@ -467,12 +468,15 @@ impl Binder<'_> {
             if is_loose || guard.is_some() && (outer.is_volatile() || subquery.rel.is_volatile()) {
                 subquery.refuse_errors();
             }
+            let is_for_all = guard.is_none() && subquery.kind == JoinKind::Left && subquery.tests.is_empty();
+            let windowed = self
+                .with_planner(|planner, ids| subquery.rel.beside_bands(&joined, planner.filter(|_| is_for_all)?, ids));
             let own = match guard {
                 Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
                 None => self.decorrelate(std::mem::replace(&mut subquery.rel, Rel::unit()), &outer)?,
             };
             let subquery = subquery.decorrelated(own);
-            joined = bounded(subquery.join_to(joined))?;
+            joined = bounded(windowed.unwrap_or_else(|| subquery.join_to(joined)))?;
             earlier.push(match stand_in {
                 Some(stand_in) => self.decorrelate_stand_in(stand_in, &rel, &earlier, loose_guard)?,
                 None => Decorrelated { subquery, depth: depth + 1, is_guarded_stand_in: false },
@@ -494,7 +498,7 @@ impl Binder<'_> {
         let own = match guard {
             Some(guard) => {
                 let (outer, _) = with_those_read(rel, earlier, &own.free() | &guard.columns());
-                own.decorrelate(&outer.filter(vec![guard]), &mut self.ids)?
+                self.for_domain(own, &outer.filter(vec![guard]))?
             }
             None => self.decorrelate(own, &outer)?,
         };
@@ -512,11 +516,18 @@ impl Binder<'_> {
             let [value, own] = test.arguments() else { unreachable!("IN compares two values") };
             *test = value.clone().only_if(guard.clone()).compare(Comparison::Equal, own.clone());
         }
-        let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard]));
+        let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard.clone()]));
+        let may_lift = self.in_view && !outer.is_volatile() && !rel.is_volatile();
         match kind {
             _ if !rel.can_fail() => self.decorrelate(rel, outer),
             JoinKind::Compare(_) | JoinKind::Inner => Ok((rel.row_only_while(&reached, &mut self.ids)?, Vec::new())),
-            _ => rel.only_while(&reached, &mut self.ids)?.decorrelate(&reached, &mut self.ids),
+            _ if may_lift && let Some(lifted) = rel.clone().lift_guarded(&outer.ids(), &guard, &mut self.ids) => {
+                Ok(lifted)
+            }
+            _ => {
+                let rel = rel.only_while(&reached, &mut self.ids)?;
+                self.for_domain(rel, &reached)
+            }
         }
     }
 
@@ -525,8 +536,21 @@ impl Binder<'_> {
     pub(in crate::bind) fn decorrelate(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
         match self.in_view.then(|| subquery.clone().lift(&outer.ids(), &mut self.ids)).flatten() {
             Some(lifted) => Ok(lifted),
-            None => subquery.decorrelate(outer, &mut self.ids),
+            None => self.for_domain(subquery, outer),
         }
+    }
+
+    /// The same, by way of the distinct values that the subquery reads of `outer`.
+    fn for_domain(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
+        self.with_planner(|planner, ids| subquery.decorrelate(outer, planner, ids))
+    }
+
+    /// Calls `plan` with what estimates rows, if this is a view.
+    fn with_planner<T>(&mut self, plan: impl FnOnce(Option<&JoinPlanner>, &mut Ids) -> T) -> T {
+        let (catalog, unknown) = (self.context.catalog, Statistics::default());
+        let planner =
+            JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts: Broadcasts::Never };
+        plan(self.in_view.then_some(&planner), &mut self.ids)
     }
 
     /// The rows of `rel` that pass. The tests without subqueries go first, so that those have less to do.
