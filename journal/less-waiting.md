@@ -51,6 +51,7 @@ one row takes, and it is all that admission knows of merges. It is too little fo
 
 **The bound misses a filter that no stored row passes yet.** A view with `WHERE at > <the moment of its creation>`, and 60,000 hashes for each row that passes, had a bound of 9 ms, and its `CREATE` succeeded.
 A trial would have met such rows, and kept it out. Another view stayed within 2.1 s (debug build, one run). A filter that begins some seconds later escapes a trial too.
+[Such a view now has its trial](admission-at-the-edges.md).
 
 ## What the tests found
 

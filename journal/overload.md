@@ -51,6 +51,7 @@ Flushes and merges are not counted yet, as a backfill's would pass for standing 
 Until a load ends, nothing tells a finite one from an endless one. At first a new view was refused at once whenever writers had been held back for 25 s. That refused two views which were created 32 s into a bulk load of 52 s,
 and which the build with shedding had ready after 36 and 43 s. Now the cluster must also be over 5 s behind its producers' steady rates, which no load on top of those causes. Any other view has its usual 50 s.
 The price is that a stream which has never fitted, or has outgrown the cluster, has a new view refused after those 50 s. With shedding it was refused at once, by a guess at the stream's pace from its first batches.
+[A later change](admission-at-the-edges.md) brought that down to 15 s for a stream that has never fitted.
 
 ## Limits for owners
 

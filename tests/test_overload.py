@@ -1,12 +1,13 @@
 """Under overload, writers are held back and new views are refused. A view lags alone only beyond a budget."""
 
+import os
 import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import known_issue, outcome, shows_bug, until
+from harness import outcome, until
 from harness.loads import USUAL, hashed, slowed, stream_steadily
 from harness.staleness import PROMISE_S
 
@@ -93,7 +94,36 @@ def test_a_slow_worker_holds_back_its_writers_and_its_views_stay_readable_and_ca
     assert_exact(cluster)
 
 
-@known_issue("beside a load that never fitted, a new view waits 50 s for its refusal", strict=False)
+@pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="it takes four minutes: set LONG_DRILLS")
+def test_after_a_minute_at_one_and_a_half_times_the_capacity_all_views_are_fresh_within_three_at_seventy_percent(
+    launch,
+):
+    cluster = loaded(launch, 0.5, stopped := threading.Event())
+    spent = "SELECT sum(cpu_seconds) FROM seamline.views"
+    before = cluster.value(spent)
+    time.sleep(20)
+    capacity = batch_rows(cluster) * 20 / (cluster.value(spent) - before)
+    stopped.set()
+    began = time.monotonic()
+
+    def batch_at(offset):
+        rows = int(capacity * (1.5 if 150 <= offset < 750 else 0.7))
+        return pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows})
+
+    stream_steadily(cluster, "events", batch_at, 10, producer="surging")
+    watch(cluster, 75)
+    peak_s = staleness_s(cluster, VIEWS[0])
+    assert peak_s > PROMISE_S
+    late_at = time.monotonic()
+    while time.monotonic() < late_at + 10:
+        watch(cluster, 0.1)
+        if throttled(cluster) or staleness_s(cluster, VIEWS[0]) > PROMISE_S:
+            late_at = time.monotonic()
+        assert late_at < began + 75 + 180
+    print(f"{peak_s:.1f} s stale after the minute, and fresh {late_at - began - 75:.0f} s later")
+    assert_exact(cluster)
+
+
 def test_a_load_that_never_fitted_is_held_back_and_has_a_new_view_refused(launch):
     cluster = loaded(launch, 1.5, stopped := threading.Event())
     watch(cluster, 20)
@@ -108,8 +138,22 @@ def test_a_load_that_never_fitted_is_held_back_and_has_a_new_view_refused(launch
     stopped.set()
     until(lambda: not throttled(cluster), "the overload is over")
     assert_exact(cluster)
-    with shows_bug():
-        assert refused_after_s < 30
+    assert refused_after_s < 30
+
+
+def test_a_costly_view_whose_filter_passes_no_stored_row_is_not_admitted(launch):
+    """Its backfill takes a millisecond, and the rows to come would take it three times the worker's thread."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE events (n bigint, at float8)")
+    stream(cluster, "events", 1000)
+    time.sleep(4)
+    stored = cluster.value("SELECT max(at) FROM events")
+    cluster.create_view(
+        "late", f"SELECT count(*) FROM events WHERE at > {stored} AND md5(repeat(md5(n::text), 10000)) < '8'"
+    )
+    for _ in range(50):
+        assert cluster.view("late").state == "backfilling"
+        time.sleep(0.1)
 
 
 @pytest.mark.parametrize("is_sole_producer", [True, False])
@@ -128,7 +172,6 @@ def test_a_stream_that_does_not_fit_holds_back_neither_another_table_nor_a_stead
 
 
 @pytest.mark.parametrize("team", [VIEWS[:6], VIEWS[4:]], ids=["older", "younger"])
-@known_issue("views that trail take more than their owner's limit", strict=False)
 def test_a_teams_views_at_twice_their_limit_lag_and_nobody_elses_do(launch, team):
     cluster = loaded(launch, 0.5)
     others = [view for view in VIEWS if view not in team]
@@ -149,5 +192,4 @@ def test_a_teams_views_at_twice_their_limit_lag_and_nobody_elses_do(launch, team
     until(lambda: not trailing(cluster), "all views are back")
     assert_exact(cluster)
     # They may have a burst of five seconds, and finish two steps of half a second each.
-    with shows_bug():
-        assert 30 * cores <= (30 + 5) * limit + 1
+    assert 30 * cores <= (30 + 5) * limit + 1

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from harness import in_background, known_issue, patiently, shows_bug, until
+from harness import in_background, patiently, until
 from harness.bucket import Bucket
 from harness.loads import USUAL, fill, hashed, slowed, stream_steadily
 from harness.memory import TOLERANCE, resident_mib
@@ -117,7 +117,6 @@ def test_small_views_do_not_wait_for_the_uploads_of_large_backfills(stack, launc
     assert cluster.view("wider").state == "backfilling"
 
 
-@known_issue("a view that fills the epochs keeps unrelated new views waiting", strict=False)
 def test_a_view_that_trails_for_a_hot_key_keeps_no_unrelated_view_out(launch):
     """A join takes 1.5 of four threads. Once all events have one carrier it can use only one, and so trails."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 4})
@@ -144,10 +143,8 @@ def test_a_view_that_trails_for_a_hot_key_keeps_no_unrelated_view_out(launch):
     assert_ready_within(2 * PROMISE_S, cluster, "control", "SELECT count(*) FROM notes")
     is_skewed.set()
     time.sleep(12)
-    with shows_bug():
-        assert_ready_within(2 * PROMISE_S, cluster, "tiny", "SELECT sum(n) FROM notes")
-    with shows_bug():
-        assert_ready_within(45, cluster, "larger", f"SELECT count(*) FROM notes WHERE {hashed(20, 'n::text')} < '8'")
+    assert_ready_within(2 * PROMISE_S, cluster, "tiny", "SELECT sum(n) FROM notes")
+    assert_ready_within(45, cluster, "larger", f"SELECT count(*) FROM notes WHERE {hashed(20, 'n::text')} < '8'")
 
 
 def test_a_scanner_that_hardly_runs_holds_no_backfill_up(launch):

@@ -132,8 +132,12 @@ pub struct EpochReport {
     pub memory_used: f64,
     /// The tables whose writers it was holding back as of the last data epoch, and for how long it had been.
     pub held_back: BTreeMap<RelationId, Duration>,
+    /// The longest of those times for a table whose streams came at their own pace, and have never fitted.
+    pub outpaced_for: Duration,
     /// For how long the epoch has had each of its cores, on average. Waits for the store and for peers don't count.
     pub processor_time: Duration,
+    /// The processor time of its longest task, which no other core could share.
+    pub longest_task: Duration,
     /// The rows that its flows have read.
     pub flow_rows: u64,
     /// The seconds that the rows which it admitted are reckoned to take.
@@ -261,6 +265,8 @@ pub struct BuildProgress {
     pub stored_bytes: u64,
     /// Once all its stages are scanned: the most that it is likely to add to a data epoch here, if its build shows that.
     pub upkeep: Option<Duration>,
+    /// Whether one of its filters has passed no row here, so that this figure says nothing of the work behind it.
+    pub has_passed_nothing: bool,
     /// Why its scan can't come to an end, if so.
     pub hopeless: Option<Error>,
     /// If it trails, about how many changes wait for it; none, while they are few and recent.

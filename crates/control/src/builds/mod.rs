@@ -287,10 +287,9 @@ impl Builds {
             let is_relief = view.relieves().is_some_and(|of| trailing.contains(&of) || is_overloaded);
             let is_passing =
                 conditions.is_recovering || self.load.is_clearing_an_outage() || self.load.is_catching_up();
-            let is_lasting = self.load.is_overloaded_for_good() && !is_passing;
-            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && is_lasting && !is_relief;
-            let overload =
-                build.started_in_overload.filter(|&at| finds_no_room && conditions.now >= at + waits::OVERLOAD_GRACE);
+            let finds_no_room = is_new && !view.has_had_capacity() && needs_time && !is_passing && !is_relief;
+            let grace = self.load.grace_in_lasting_overload().filter(|_| finds_no_room);
+            let overload = build.started_in_overload.zip(grace).filter(|&(at, grace)| conditions.now >= at + grace);
             if let Some(error) =
                 hopeless.or(overload.map(|_| waits::overloaded())).or(build.wait.refusal(is_new, !is_ready))
             {
@@ -318,7 +317,7 @@ impl Builds {
                     (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
                 let needs_room = is_new && !view.has_had_capacity();
                 let is_judged = needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet();
-                if is_judged && !self.admission.admit_at_once(&self.load, id, &parts) {
+                if is_judged && !self.admission.admit_at_once(&mut self.load, id, &parts) {
                     entering.push((id, self.admission.entrant(id, is_ready), definitions));
                 } else {
                     build.wait.attempt(conditions.now, !is_ready);

@@ -36,6 +36,8 @@ const REST: u32 = 2;
 /// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
 /// a row, and nothing can run until the last of them.
 const REST_CREDIT: Duration = Duration::from_millis(250);
+/// While views are moving on, a data epoch is followed by a pause of one part in this many of its length.
+const GIVE_WAY_PART: u32 = 16;
 /// Commits are slow if each takes one part in this many of the time between them.
 const SLOW_COMMIT_PART: u32 = 4;
 
@@ -122,6 +124,8 @@ pub(crate) struct Cadence {
     must_commit: bool,
     /// Whether the next commit goes [ahead of data epochs](Self::expedite_commit).
     is_expedited: bool,
+    /// Whether the next data epoch [gives way](Self::give_way), and until when it would.
+    gives_way: (bool, Duration),
     /// Whether barriers go at once, until one has begun a [reserved](Self::reserve_epoch) epoch.
     wants_reserved: bool,
     /// Whether the next commit [ends a backfill](Self::commit_verdict).
@@ -164,6 +168,7 @@ impl Cadence {
             must_take_in: false,
             must_commit: true,
             is_expedited: false,
+            gives_way: (false, now),
             wants_reserved: false,
             has_verdict: false,
             goes_alone: false,
@@ -249,14 +254,24 @@ impl Cadence {
     /// Until when data epochs wait for an expedited commit. They still get half of the time, and come [`MAX_PERIOD`] apart.
     fn data_waits_until(&self) -> Duration {
         let until = self.last.data_epoch_at + (2 * self.data_epoch_took).min(MAX_PERIOD);
-        if self.is_expedited { until } else { Duration::ZERO }
+        if self.is_expedited { until } else { self.gives_way_until() }
+    }
+
+    /// Has the next data epoch leave a short pause, as a view has moved on. A small view needs several barriers of a few milliseconds,
+    /// and in a full cluster it would otherwise wait for a whole data epoch with each.
+    pub(crate) fn give_way(&mut self) {
+        self.gives_way.0 = self.settings.early_commit && !self.held;
+    }
+
+    fn gives_way_until(&self) -> Duration {
+        if self.gives_way.0 { self.gives_way.1 } else { Duration::ZERO }
     }
 
     /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and the data epoch if it was one.
     pub(crate) fn finished(&mut self, now: Duration) -> (Duration, Option<DataEpoch>) {
         let (took, was_data_epoch) = (now - self.last.at, self.last_data_epoch == self.last.epoch);
         match was_data_epoch {
-            true => self.data_epoch_took = took,
+            true => (self.data_epoch_took, self.gives_way.1) = (took, now + took / GIVE_WAY_PART),
             false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
         }
         self.finished_at = Some(now);
@@ -334,7 +349,7 @@ impl Cadence {
             (self.data_epoch_period, self.was_called_for) =
                 (now - self.last.data_epoch_at, self.is_asked(Need::DataEpoch) || is_trial && self.was_called_for);
             (self.last_data_epoch, self.last.data_epoch_at, self.awaits_resends) = (self.last.epoch, now, false);
-            self.was_trial = is_trial;
+            (self.was_trial, self.gives_way.0) = (is_trial, false);
         }
         if commit {
             (self.last_commit, self.must_commit, self.is_expedited) = (self.last, false, false);
@@ -403,7 +418,9 @@ impl Cadence {
     }
 
     fn regular_commit_at(&self) -> Option<Duration> {
-        self.may_commit_at().map(|at| at.max(self.commit_due_at()))
+        let has_data = self.last_data_epoch > self.last_commit.epoch;
+        let data_at = if has_data { Duration::ZERO } else { self.gives_way_until() };
+        self.may_commit_at().map(|at| at.max(self.commit_due_at()).max(data_at))
     }
 
     fn urgent_commit_at(&self) -> Option<Duration> {
@@ -512,6 +529,23 @@ mod tests {
             });
             assert_eq!(first, Some((!data_goes_first, data_goes_first)));
         }
+    }
+
+    #[test]
+    fn a_view_that_moves_on_in_a_full_cluster_has_barriers_without_data_for_a_moment() {
+        let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
+        assert!(cadence.next(at(0)).unwrap().data_epoch);
+        cadence.finished(at(3200));
+        cadence.uploaded(at(3200));
+        cadence.published(at(3200));
+        let barriers = (3200..=3400).step_by(50).map(|now| {
+            cadence.give_way();
+            [Need::DataEpoch, Need::Barrier].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
+            let barrier = cadence.next(at(now)).unwrap();
+            cadence.finished(at(now));
+            (barrier.commit, barrier.data_epoch)
+        });
+        assert_eq!(Vec::from_iter(barriers), [&[(false, false); 4][..], &[(true, true)]].concat());
     }
 
     #[test]

@@ -504,6 +504,7 @@ impl LiveGeneration {
             for definition in &definitions {
                 self.catalog.apply(definition);
                 if let Definition::SetState(view, state) = definition {
+                    self.cadence.give_way();
                     self.whole_replacements.remove(view);
                     self.uncommitted.newly_ready.extend(matches!(state, ViewState::Ready { .. }).then_some(view));
                 }
@@ -672,7 +673,7 @@ impl LiveGeneration {
         };
         let Steps { definitions, rejoining, shed } =
             builds.observe(conditions, &self.catalog, &self.trailing, reports, begin_trial);
-        (self.trial, self.is_full) = (builds.admission.trial(), builds.load.is_full());
+        (self.trial, self.is_full) = (builds.admission.trial(), builds.load.stops_backfills());
         self.is_overloaded = builds.load.overloaded_for().is_some();
         self.over_limit = builds.owners.over_limit.clone();
         let is_final =

@@ -3,6 +3,10 @@
 //! Most views cost far less than the [room](Load::room), and their builds show it: see [`BuildProgress::upkeep`]. Such a view enters
 //! as soon as it has caught up. That figure is pessimistic, so it never keeps a view out.
 //!
+//! But a build can't show what lies behind a filter that only later rows pass, such as one on time. So the figure doesn't count if no row
+//! has passed. If a few have, it may be too low. So until a data epoch has measured a view, it keeps as much room from others as an
+//! ordinary view's budget would let it take. However many enter together, only the last can then take more than there was.
+//!
 //! Any other view enters *on trial*, in a data epoch that doesn't commit. It runs after the others, and is stopped if the
 //! epoch reaches a deadline, so a trial costs only time that was spare. The next barrier commits at once. It takes the view out again
 //! unless the trial fitted the room, so no commit has had it readable.
@@ -23,6 +27,11 @@ pub(crate) struct Entrant {
     pub(crate) period: Duration,
 }
 
+/// The processor seconds for each change that a view may take before its budget counts any excess, and how many times the least that a
+/// build puts down for a change that is.
+const BUDGET_PER_CHANGE: f64 = 10e-6;
+const MAX_UNDERESTIMATE: f64 = 10.0;
+
 #[derive(Default)]
 pub(crate) struct Admission {
     entrants: BTreeMap<RelationId, Entrant>,
@@ -34,11 +43,16 @@ pub(crate) struct Admission {
 
 impl Admission {
     /// Whether a view may enter without a trial, by all workers' reports of it. If so, its room is set aside.
-    pub(crate) fn admit_at_once(&mut self, load: &Load, view: RelationId, parts: &[&BuildProgress]) -> bool {
+    pub(crate) fn admit_at_once(&mut self, load: &mut Load, view: RelationId, parts: &[&BuildProgress]) -> bool {
         let upkeep = parts.iter().try_fold(Duration::ZERO, |most, part| Some(part.upkeep?.max(most)));
+        let upkeep = upkeep.filter(|_| !parts.iter().all(|part| part.has_passed_nothing));
         let room = load.room() - self.unmeasured.values().sum::<f64>();
-        let cost = upkeep.map(|time| share(time, MAX_PERIOD)).filter(|&cost| cost <= room && !load.is_full());
-        self.unmeasured.extend(cost.map(|cost| (view, cost)));
+        let cost = upkeep.map(|time| share(time, MAX_PERIOD)).filter(|&cost| cost <= room);
+        if let Some(cost) = cost {
+            let at_worst = (BUDGET_PER_CHANGE * load.changes_per_thread).min(MAX_UNDERESTIMATE * cost);
+            self.unmeasured.insert(view, cost.max(at_worst));
+            load.draw(cost);
+        }
         cost.is_some()
     }
 
@@ -81,11 +95,15 @@ impl Admission {
     ) -> Vec<RelationId> {
         let (entrants, mut times) = (take(&mut self.entrants), BTreeMap::<_, Duration>::new());
         let all_times = reports.iter().flat_map(|report| &report.view_times);
-        for &(view, time) in all_times.filter(|(view, _)| trailing.contains(view) || entrants.contains_key(view)) {
+        // A trial has the changes of only a part of its slot, so the load can't tell from it what the latest views take.
+        let (is_trial, mut latest) = (!entrants.is_empty(), take(&mut self.unmeasured));
+        latest.retain(|view, _| is_trial && !trailing.contains(view));
+        let is_apart = |view| trailing.contains(view) || entrants.contains_key(view) || latest.contains_key(view);
+        for &(view, time) in all_times.filter(|(view, _)| is_apart(view)) {
             *times.entry(view).or_default() += time / reports.len() as u32;
         }
-        load.observe(epoch, times.values().sum(), reports);
-        self.unmeasured.clear();
+        load.observe((epoch, is_trial), times.values().sum(), reports);
+        latest.keys().filter_map(|view| times.get(view)).for_each(|&time| load.add(share(time, epoch.period)));
 
         let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
         let mut left_out = Vec::new();

@@ -3,8 +3,8 @@
 //! > Over any stretch of time, an owner's views take the cores of its limit, one burst, and the work that was under way.
 //!
 //! Each owner has two token buckets of processor time. One pays for the work in epochs. When it is empty, the owner's costliest views
-//! trail, until the rest fit. The other pays for all work. While it is empty, the views that trail take no steps. So they get only what
-//! the rest leave, and their catching up makes no further view trail.
+//! trail, until the rest fit. The other pays for all work, and holds only one period's worth. While it is empty, the views that trail
+//! take no steps. So they get only what the rest leave, their catching up makes no further view trail, and it has no burst of its own.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,7 @@ use std::time::Duration;
 use seamline_core::access::Principal;
 use seamline_core::{Catalog, EpochReport, RelationId};
 
+use super::MAX_PERIOD;
 use crate::PROMISED_STALENESS;
 
 #[derive(Default)]
@@ -68,13 +69,14 @@ impl Owners {
                 let mut excess = seconds(&inside) - cores * period.as_secs_f64();
                 for (view, time) in inside {
                     if excess > 0.0 {
-                        // The views that stay have a whole burst again. The other bucket keeps the debt.
-                        (spent.in_epochs, excess) = (0.0, excess - time.as_secs_f64());
+                        // The views that stay get no second burst, and owe nothing. The other bucket keeps the debt.
+                        (spent.in_epochs, excess) = (burst, excess - time.as_secs_f64());
                         detached.push(view);
                     }
                 }
             }
-            self.over_limit.extend(outside.iter().map(|(view, _)| view).filter(|_| spent.in_all > burst));
+            let is_in_debt = spent.in_all > cores * MAX_PERIOD.as_secs_f64();
+            self.over_limit.extend(outside.iter().map(|(view, _)| view).filter(|_| is_in_debt));
             self.spent.insert(owner, spent);
         }
         self.over_limit.extend(&detached);

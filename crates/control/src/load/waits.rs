@@ -15,10 +15,12 @@ use seamline_core::{BuildProgress, Error, SqlState};
 
 /// How long a new view may go without progress, unless only its rate limit holds it back.
 const MAX_WAIT: Duration = Duration::from_secs(50);
-/// An overload by the steady rates that has lasted for this long is taken to go on.
+/// An overload by steady or paced streams that has lasted for this long is taken to go on.
 pub(super) const LASTING_OVERLOAD: Duration = Duration::from_secs(MAX_WAIT.as_secs() / 2);
 /// How long a view that starts on an overloaded cluster has to show that it needs next to no room.
-pub(crate) const OVERLOAD_GRACE: Duration = Duration::from_secs(5);
+pub(super) const OVERLOAD_GRACE: Duration = Duration::from_secs(5);
+/// The same beside streams that have never fitted. It is longer, as a bulk load from a slow client looks like one.
+pub(super) const OUTPACED_GRACE: Duration = Duration::from_secs(15);
 /// For how long after a backfill has last scanned a row it counts as competing for the idle time.
 pub(crate) const COMPETES_FOR: Duration = Duration::from_secs(10);
 /// How long a view that has been readable may wait for an overload to pass, before its backlog is dropped with its state.

@@ -143,9 +143,22 @@ fn finish_just_after_a_data_epoch(story: &mut Story) -> Epoch {
 #[test]
 fn views_enter_without_a_data_epoch_for_as_long_as_their_builds_show_that_they_fit() {
     // The room is a little under 0.8 of two seconds.
-    for (symptoms, count) in
-        [(show_upkeep::<10> as fn(&_, &mut _), 40), (show_upkeep::<600>, 2), (show_upkeep::<1700>, 0)]
-    {
+    let passes_nothing = |barrier: &_, report: &mut EpochReport| {
+        show_upkeep::<10>(barrier, report);
+        report.builds.iter_mut().for_each(|it| it.has_passed_nothing = true);
+    };
+    // Until it is measured, each is then taken to need ten times what its build shows.
+    let beside_many_changes = |barrier: &_, report: &mut EpochReport| {
+        show_upkeep::<60>(barrier, report);
+        report.row_count = 1_000_000;
+    };
+    for (symptoms, count) in [
+        (show_upkeep::<10> as fn(&_, &mut _), 40),
+        (show_upkeep::<600>, 2),
+        (show_upkeep::<1700>, 0),
+        (passes_nothing, 0),
+        (beside_many_changes, 3),
+    ] {
         let mut story = forty(0);
         let last = finish_just_after_a_data_epoch(story.symptoms(symptoms));
         assert_eq!((readable(&story).len(), story.data_epochs.last()), (count, Some(&last.0)));

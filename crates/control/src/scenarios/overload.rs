@@ -90,6 +90,31 @@ fn a_flood_beyond_the_steady_rates_gives_a_new_view_its_usual_wait_and_no_more()
 }
 
 #[test]
+fn a_paced_stream_that_has_never_fitted_has_a_new_view_refused_before_its_usual_wait_is_over() {
+    let mut story = ten();
+    story.symptoms(|barrier, report| {
+        held_back::<30>(barrier, report);
+        (report.backlog, report.outpaced_for) = (Duration::ZERO, Duration::from_secs(30));
+    });
+    run(&mut story, 10, 2);
+    run(story.resume().create("new", Some(2)), 10, 2);
+    assert_eq!(new_failure(&story), None);
+    run(&mut story, 14, 2);
+    assert!(new_failure(&story).unwrap().contains("overloaded"));
+}
+
+#[test]
+fn epochs_that_one_task_fills_stop_no_backfill_and_those_that_wait_do() {
+    let mut story = ten();
+    story.symptoms(|_, report| report.processor_time = Duration::from_millis(500));
+    assert!(story.live(10, false, |_| 2000).stops_new_views);
+    story.symptoms(|_, report| {
+        (report.processor_time, report.longest_task) = (Duration::from_millis(500), Duration::from_millis(1900));
+    });
+    assert!(!story.live(10, false, |_| 2000).stops_new_views);
+}
+
+#[test]
 fn a_cluster_that_gains_on_its_backlog_lets_a_new_view_wait() {
     let mut story = ten();
     story.symptoms(|barrier, report| {

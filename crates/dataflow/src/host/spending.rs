@@ -48,9 +48,15 @@ impl std::ops::AddAssign for FlowWork {
     }
 }
 
-/// Each view's account since this worker started, and the rows that all flows have read in epochs. Clones share them.
+/// Each view's account since this worker started, and figures of all flows. Clones share them.
 #[derive(Clone, Default)]
-pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>, Arc<AtomicU64>);
+pub struct Spending(Arc<Mutex<BTreeMap<RelationId, ViewSpending>>>, Arc<InEpochs>);
+
+#[derive(Default)]
+struct InEpochs {
+    rows: AtomicU64,
+    longest_task_nanos: AtomicU64,
+}
 
 struct ViewSpending {
     /// As of `at`.
@@ -70,7 +76,12 @@ impl Spending {
 
     /// The rows that all flows have read in epochs.
     pub fn flow_rows(&self) -> u64 {
-        self.1.load(Relaxed)
+        self.1.rows.load(Relaxed)
+    }
+
+    /// The processor time of the longest task that a flow has run in an epoch, since this was last asked.
+    pub fn take_longest_task(&self) -> Duration {
+        Duration::from_nanos(self.1.longest_task_nanos.swap(0, Relaxed))
     }
 
     /// All the processor time that a view has taken.
@@ -104,7 +115,8 @@ impl Spending {
     }
 
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
-        self.1.fetch_add(work.maintenance.rows, Relaxed);
+        self.1.rows.fetch_add(work.maintenance.rows, Relaxed);
+        self.1.longest_task_nanos.fetch_max(work.maintenance.time.as_nanos() as u64, Relaxed);
         let time = work.backfill.time + work.maintenance.time;
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
     }

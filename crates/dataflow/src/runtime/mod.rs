@@ -249,7 +249,8 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
-        (report.view_times, report.upkeep_times) = (view_times, self.pacing.take_upkeep_times());
+        report.view_times = view_times;
+        report.upkeep_times = self.pacing.take_upkeep_times(|view| self.scheduler.running_steps(view));
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
@@ -463,6 +464,7 @@ impl Dataflow {
         let mut builds = Vec::from_iter(builds);
         for part in builds.iter_mut().filter(|part| part.stage_done && part.overrun.is_none()) {
             part.upkeep = self.upkeep(part.view, &self.views[&part.view]);
+            part.has_passed_nothing = self.has_passed_nothing(part.view, &self.views[&part.view]);
         }
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {

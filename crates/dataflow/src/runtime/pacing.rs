@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use seamline_core::{Barrier, Catalog, Overrun, RelationId};
 
+use crate::backfill::ENOUGH_TIME;
 use crate::host::quota::{Demand, Quota, Quotas, Sample};
 use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
@@ -74,11 +75,12 @@ impl Pacing {
         self.reported = catalog.limited_views().into_iter().map(|(view, ..)| (view, reported(view))).collect();
     }
 
-    /// See [`seamline_core::EpochReport::upkeep_times`].
-    pub fn take_upkeep_times(&mut self) -> Vec<(RelationId, Duration)> {
+    /// See [`seamline_core::EpochReport::upkeep_times`]. A view's `running_steps` are paid in advance, or the next ones would begin
+    /// before the leader had heard of these. What they don't use pays for its later work.
+    pub fn take_upkeep_times(&mut self, running_steps: impl Fn(RelationId) -> usize) -> Vec<(RelationId, Duration)> {
         let times = self.reported.iter_mut().map(|(&view, reported)| {
-            let total = self.spending.total(view);
-            (view, total.saturating_sub(std::mem::replace(reported, total)))
+            let total = (self.spending.total(view) + ENOUGH_TIME * running_steps(view) as u32).max(*reported);
+            (view, total - std::mem::replace(reported, total))
         });
         times.filter(|(_, time)| !time.is_zero()).collect()
     }

@@ -317,6 +317,11 @@ impl Scheduler {
         self.running.iter().any(|running| view.is_none_or(|view| running.view == view))
     }
 
+    /// How many steps of a `view` are under way.
+    pub fn running_steps(&self, view: RelationId) -> usize {
+        self.running.iter().filter(|running| running.view == view).count()
+    }
+
     /// Whether a barrier now would bring the end of a view's stage nearer.
     pub fn ends_stage(&self, id: RelationId, view: &View, state: &State) -> bool {
         if view.build.as_ref().is_none_or(|build| build.was_done) || view.is_storing() {

@@ -121,6 +121,18 @@ impl Dataflow {
         Duration::try_from_secs_f64(seconds).ok()
     }
 
+    /// See [`seamline_core::BuildProgress::has_passed_nothing`]. Only flows that read changing tables row by row count.
+    pub(super) fn has_passed_nothing(&self, id: RelationId, view: &View) -> bool {
+        let work = self.host.spending.of_flows(id);
+        view.backfills().any(|(flow, backfill)| {
+            matches!(flow.operator, Operator::Pass(_) | Operator::Pipeline(_))
+                && backfill.rows_scanned() > 0
+                && work.get(&flow.number).is_some_and(|it| it.backfill.bytes == 0)
+                && flow.inputs[0].relation != id
+                && self.churn(flow.inputs[0].relation, u64::MAX).is_some()
+        })
+    }
+
     /// That of another `relation`, of which a flow has met `max_rows` at most. Without any, its turnover is infinite.
     fn churn(&self, relation: RelationId, max_rows: u64) -> Option<Churn> {
         // The rows of a view say nothing of those of its tables.

@@ -217,6 +217,7 @@ impl WorkerAssignment {
             }
             let mut sealed = sealed?;
             sealed.report.processor_time = host.foreground.time_per_core().saturating_sub(time_before);
+            sealed.report.longest_task = host.spending.take_longest_task();
             sealed.report.flow_rows = host.spending.flow_rows() - rows_before;
             sealed.report.verdict = has_prepared.then(|| sealed.outcomes.remove(0).map(drop));
             self.inbox.set_quotas(dataflow.quotas());

@@ -130,7 +130,10 @@ impl CreditGate {
         let state = self.state.borrow();
         for (table, &rows) in rows {
             let Some(quota) = state.quotas.get(table) else { continue };
-            let (Rate { steady, behind, .. }, rows) = (rates.get(table).copied().unwrap_or_default(), rows as f64);
+            let (Rate { steady, behind, is_paced, .. }, rows) =
+                (rates.get(table).copied().unwrap_or_default(), rows as f64);
+            let held_back = report.held_back.get(table).filter(|_| is_paced);
+            report.outpaced_for = report.outpaced_for.max(held_back.copied().unwrap_or_default());
             report.cost += quota.share_per_row * rows;
             report.steady_cost += quota.share_per_row * rows.min(steady * EPOCH_DEADLINE.as_secs_f64());
             if let Some((time, admitted)) = behind.filter(|_| steady > 0.0) {

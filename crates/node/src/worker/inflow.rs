@@ -4,6 +4,9 @@
 //! tenth of it. What was admitted then says nothing of what was offered, so only other windows count toward its *steady rate*.
 //! A flood therefore never raises that rate, and a cluster that falls behind never lowers it.
 //!
+//! A stream that has never fitted has no steady rate, and neither has a bulk load. But a bulk load is held back at once, as it has all
+//! its rows at hand. A producer that first sends for a while without waiting is *paced*: its rows come as they happen.
+//!
 //! A new generation begins behind, and so could measure no rate. Its workers inherit each producer's steady rate instead.
 //!
 //! Only streams count toward a rate. A statement's client waits for its commit, and so slows down with the cluster.
@@ -21,6 +24,9 @@ use tokio::time::Instant;
 const MIN_WINDOW: Duration = Duration::from_millis(1500);
 /// The share of the time for which a table that keeps up may wait, as it does from calling for a data epoch until that comes.
 const MAX_WAITING_SHARE: f64 = 0.1;
+/// For how long a producer must send without being held back to be paced. The first two data epochs take in about 2 s of work
+/// without a wait, so one that offers over four times the cluster's capacity is not.
+const PACED_AFTER: Duration = Duration::from_millis(500);
 
 /// One worker's figures. Its tables' waits outlive generations, and clones share them.
 #[derive(Clone, Default)]
@@ -34,6 +40,8 @@ pub(super) struct Rate {
     pub(super) expected_rows: u64,
     /// While the table is behind: for how long it has been, and the rows that have been admitted since.
     pub(super) behind: Option<(Duration, u64)>,
+    /// Whether some of its producers have no steady rate, and all of those are paced.
+    pub(super) is_paced: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +64,8 @@ struct Table {
     waited_lately: Duration,
     /// The waits of the windows before, for as far back as it was behind in each.
     waited_before: Duration,
+    /// All its waits in this generation.
+    waited_in_all: Duration,
     producers: BTreeMap<String, Producer>,
     /// While data epochs leave its writes waiting: since when, and the rows admitted since.
     behind: Option<(Instant, u64)>,
@@ -68,6 +78,9 @@ struct Producer {
     rows_lately: u64,
     /// Its rows a second in the last two windows in which the table kept up. The lower counts, so one burst doesn't.
     rates: [f64; 2],
+    /// When its first batch was admitted, and its table's [`Table::waited_in_all`] then.
+    began: Option<(Instant, Duration)>,
+    is_paced: bool,
 }
 
 /// A write's wait to be admitted, which ends when this is dropped.
@@ -77,6 +90,14 @@ impl Producer {
     fn steady_rate(&self) -> f64 {
         self.rates[0].min(self.rates[1])
     }
+
+    /// Notes a batch of so many `rows`, by when its table has `waited_in_all` for so long.
+    fn admit(&mut self, rows: u64, waited_in_all: Duration) {
+        (self.rows, self.rows_lately) = (self.rows + rows, self.rows_lately + rows);
+        let (began, waited_then) = *self.began.get_or_insert((Instant::now(), waited_in_all));
+        let (age, waited) = (began.elapsed(), waited_in_all - waited_then);
+        self.is_paced |= age >= PACED_AFTER && waited <= age.mul_f64(MAX_WAITING_SHARE);
+    }
 }
 
 impl Table {
@@ -85,6 +106,7 @@ impl Table {
         let (writes, since) = self.waiting.unwrap_or((0, now));
         self.waited += now - since;
         self.waited_lately += now - since;
+        self.waited_in_all += now - since;
         self.waiting = Some((writes.saturating_add_signed(more), now)).filter(|(writes, _)| *writes > 0);
     }
 
@@ -169,7 +191,7 @@ impl Inflow {
             let table = tables.entry(id).or_default();
             let rates = [inherited.remove(&(id, producer.into())).unwrap_or(0.0); 2];
             let producer = table.producers.entry(producer.into()).or_insert(Producer { rates, ..Producer::default() });
-            (producer.rows, producer.rows_lately) = (producer.rows + rows, producer.rows_lately + rows);
+            producer.admit(rows, table.waited_in_all);
             table.behind.iter_mut().for_each(|(_, admitted)| *admitted += rows);
         }
     }
@@ -195,7 +217,9 @@ impl Inflow {
         let state = self.0.lock();
         let rate = |table: &Table| {
             let steady = table.steady_rate();
+            let unsteady = table.producers.values().filter(|it| it.steady_rate() == 0.0);
             Rate {
+                is_paced: unsteady.map(|it| it.is_paced).min() == Some(true),
                 steady,
                 expected_rows: (steady * state.period.min(EPOCH_DEADLINE).as_secs_f64()) as u64,
                 behind: table.behind.map(|(since, rows)| (since.elapsed(), rows)),
@@ -259,6 +283,25 @@ mod tests {
             assert_eq!(period(&inflow, rows, 1900).await, (100, 1900 * at));
         }
         assert_eq!(period(&inflow, 200, 0).await, (100, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_producer_is_paced_only_if_it_has_sent_for_a_while_before_it_was_held_back() {
+        for (milliseconds, is_paced) in [(10, false), (100, true)] {
+            let inflow = Inflow::default();
+            inflow.begin_data_epoch();
+            for _ in 0..10 {
+                inflow.admit("p", &[(TABLE, 100)]);
+                advance(Duration::from_millis(milliseconds)).await;
+            }
+            period(&inflow, 0, 2000).await;
+            for _ in 0..10 {
+                period(&inflow, 1000, 1500).await;
+            }
+            assert_eq!(inflow.rates()[&TABLE].is_paced, is_paced);
+            inflow.admit("a bulk load", &[(TABLE, 100)]);
+            assert!(!inflow.rates()[&TABLE].is_paced);
+        }
     }
 
     #[tokio::test(start_paused = true)]

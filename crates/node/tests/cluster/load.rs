@@ -484,6 +484,30 @@ async fn a_view_that_is_created_late_in_a_bulk_load_waits_for_its_end() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_that_has_never_fitted_has_a_new_view_refused_within_half_a_minute() {
+    let mut cluster = Loaded::start(&[5; 10]).await;
+    // Each batch is 0.25 s of work, and half of the time is spare.
+    let _stream = cluster.load(TABLE, 1000, 200).await;
+    cluster.watch(35, |_| false).await;
+    cluster.create(TABLE, 5).await;
+    let views = cluster.watch(25, |_| false).await;
+    let is_refused = matches!(&views[10].state, ViewState::Failed(why) if why.state == SqlState::REFUSED);
+    assert!(is_refused, "{}", describe(&views));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_view_of_another_table_is_ready_within_two_epochs_of_an_overloaded_cluster() {
+    let (mut cluster, bystander) = beside_a_bystander(7).await;
+    let other = cluster.workers[0].snapshot().await.unwrap().catalog().get(bystander).unwrap().upstream();
+    STRETCH.set(2);
+    cluster.watch(30, |_| false).await;
+    let began = Instant::now();
+    cluster.create(other.into_iter().next().unwrap(), 0).await;
+    let views = cluster.watch(60, is_whole).await;
+    assert!(began.elapsed() < PROMISE, "after {:?}, {}", began.elapsed(), describe(&views));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_costly_view_trails_alone_and_rejoins_by_itself() {
     let mut cluster = Loaded::start(&[3; 10]).await;
     let table = cluster.define(Kind::Table { key: Vec::new() }).await;
