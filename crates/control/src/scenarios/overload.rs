@@ -107,11 +107,11 @@ fn a_paced_stream_that_has_never_fitted_has_a_new_view_refused_before_its_usual_
 fn epochs_that_one_task_fills_stop_no_backfill_and_those_that_wait_do() {
     let mut story = ten();
     story.symptoms(|_, report| report.processor_time = Duration::from_millis(500));
-    assert!(story.live(10, false, |_| 2000).stops_new_views);
+    assert!(story.live(10, true, |_| 1500).stops_new_views);
     story.symptoms(|_, report| {
-        (report.processor_time, report.longest_task) = (Duration::from_millis(500), Duration::from_millis(1900));
+        (report.processor_time, report.longest_task) = (Duration::from_millis(500), Duration::from_millis(1400));
     });
-    assert!(!story.live(10, false, |_| 2000).stops_new_views);
+    assert!(!story.live(10, true, |_| 1500).stops_new_views);
 }
 
 #[test]

@@ -14,7 +14,8 @@
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
 //!   their tables would be backpressured meanwhile. But once their time has passed by the wall clock, those that have *turned costly*
-//!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in.
+//!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in. That says nothing
+//!   in a generation's first epochs, when a worker's new partitions are in no cache.
 //! * **Slow machines.** A machine that slows down makes the changes of all views dearer, and that is no view's fault. So the time that
 //!   changes earn, and [`ORDINARY_TIME`], grow with the [slowdown](Accounts::slowdown) that the least affected views show. Once that has
 //!   become usual, it shows only in that all views take long. So the usual time of one that is [like the rest](Accounts::typical_time) is
@@ -96,6 +97,8 @@ pub(crate) struct Workload {
     /// How long the puts have held the epoch already.
     pub puts_took: Duration,
     pub trial: Trial,
+    /// Whether it is one of its generation's first data epochs.
+    pub is_cold: bool,
 }
 
 #[derive(Default)]
@@ -353,7 +356,8 @@ impl EpochBudget {
         // A machine that has been slow for a while shows no slowdown, but its views take their usual time.
         let is_as_usual = !is_bulk && !is_at_fault && account.growth().is_some_and(|growth| growth <= MAX_SLOWDOWN);
         let stretch = if is_as_usual { 1.0 + leeway_for(MAX_SLOWDOWN) } else { stretch };
-        let is_spent = taken > max_total.mul_f64(stretch) || is_late && is_at_fault;
+        let is_spent =
+            taken > max_total.mul_f64(stretch) || is_late && is_at_fault && (is_bulk || !self.workload.is_cold);
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
@@ -525,6 +529,18 @@ mod tests {
         assert_eq!(run(&budget, 9, rows, SECOND * 16 / 10, 2).await, None);
         (0..9).for_each(|view| budget.spending.set_usual(RelationId(view), rows, SECOND / 100));
         assert!(endless(&budget, 9, rows, 2, Overrun::BulkChange).await < 1200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_epoch_stops_no_view_for_what_a_cold_cache_costs_it() {
+        for (is_cold, outcome) in [(false, Some(Overrun::BulkChange)), (true, None)] {
+            let (rows, mut budget) = (500_000, budget(900, 500_000));
+            (budget.workload.is_cold, budget.workload.puts_took) = (is_cold, 2 * SECOND);
+            budget.spending.set_usual(RelationId(0), rows, SECOND * 12 / 10);
+            assert_eq!(run(&budget, 0, rows, SECOND * 12 / 10, 1).await, None);
+            budget.spending.set_usual(RelationId(1), rows, SECOND / 500);
+            assert_eq!(run(&budget, 1, rows, SECOND / 100, 1).await, outcome);
+        }
     }
 
     #[tokio::test(start_paused = true)]

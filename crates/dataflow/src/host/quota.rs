@@ -14,7 +14,7 @@
 //!
 //! A single write that takes longer than [`MAX_WRITE_TIME`] is a *bulk change*, and its readers are likely to trail.
 //! Their table is then *backpressured* until a commit has them whole again: it takes a fraction of its quota, which
-//! leaves them time to catch up.
+//! leaves them time to catch up. The same follows if ordinary writes have turned out too costly for more than a few of its readers.
 //!
 //! A wrong cost does little harm. One that is too high makes the next data epoch small, and that measures it anew. With one that
 //! is too low, the [budget](super::budget) still bounds the epoch.
@@ -46,6 +46,10 @@ const MAX_SECONDS_PER_ROW: f64 = 1e-3;
 const MIN_VARIABLE_SHARE: f64 = 2.0 / 3.0;
 /// A backpressured table has one part in this many of its quota, or of the rows that backpressured it if that is less.
 const BACKPRESSURED_DIVISOR: u64 = 4;
+/// What the readers of a smaller write take is mostly their fixed cost.
+const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
+/// Views that catch up get about one part in this many of a full worker's time. So as small a part of a table's readers needs no backpressure.
+const CATCH_UP_PART: usize = 10;
 
 /// What one worker may let into a data epoch, for one table.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -159,6 +163,26 @@ impl Quotas {
     pub fn bulk_changes(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
         let is_bulk = |it: &&Demand| self.seconds(it.table, it.largest) > MAX_WRITE_TIME.as_secs_f64();
         demands.iter().filter(is_bulk).map(|it| it.table).collect()
+    }
+
+    /// The same, and those with a large write that is nearly all of its epoch, whatever that is expected to cost: if it takes its readers
+    /// longer than a data epoch, then it is a bulk change.
+    pub fn large_writes(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
+        let least = MIN_LARGE_WRITE_ROWS.max(demands.iter().map(|it| it.rows).sum::<u64>() / 10 * 9);
+        let large = demands.iter().filter(|it| it.largest >= least).map(|it| it.table);
+        large.chain(self.bulk_changes(demands)).collect()
+    }
+
+    /// The tables that were given more than an epoch could take. `stopped` names a table once for each reader that was stopped for its
+    /// changes. If those are only a few, and no write was large, holding the table back would make all its other readers late for them.
+    pub fn cut_short(&self, stopped: impl Iterator<Item = RelationId>, demands: &[Demand]) -> BTreeSet<RelationId> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        stopped.for_each(|table| *counts.entry(table).or_default() += 1);
+        counts.retain(|table, count| {
+            *count * CATCH_UP_PART >= self.readers.get(table).copied().unwrap_or(0)
+                || self.large_writes(demands).contains(table)
+        });
+        counts.into_keys().collect()
     }
 
     /// Learns from a table's part in an epoch, which this many of its readers were `absent` from. If readers were stopped for
@@ -334,6 +358,17 @@ mod tests {
         take_in(&mut quotas, 1000, 0.0);
         quotas.backpressured.insert(TABLE, 1000);
         assert!(matches!(quotas.by_table()[&TABLE], Quota { rows: 250, steady_rows: 0, is_backpressured: true, .. }));
+    }
+
+    #[test]
+    fn a_few_stopped_readers_of_many_hold_their_table_back_only_after_a_large_write() {
+        let mut quotas = quotas(900);
+        take_in(&mut quotas, 100_000, 0.0);
+        let is_cut_short = |stopped, largest| {
+            let demands = [Demand { table: TABLE, rows: 50_000, largest }];
+            quotas.cut_short(std::iter::repeat_n(TABLE, stopped), &demands).contains(&TABLE)
+        };
+        assert_eq!([is_cut_short(37, 1000), is_cut_short(300, 1000), is_cut_short(1, 50_000)], [false, true, true]);
     }
 
     #[test]

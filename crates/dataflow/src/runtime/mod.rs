@@ -392,6 +392,7 @@ impl Dataflow {
             bulk_readers: self.pacing.bulk_readers(demands),
             puts_took,
             trial: barrier.allowance.trial.clone(),
+            is_cold: !self.recent_changes.is_complete(),
         };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         budget.reserve(self.pacing.usual_flows_time);

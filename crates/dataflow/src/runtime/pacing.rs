@@ -14,9 +14,6 @@ use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
 use crate::{Host, Spending};
 
-/// What the readers of a smaller write take is mostly their fixed cost.
-const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
-
 pub(super) struct Pacing {
     pub quotas: Quotas,
     /// How long the flows of the last data epoch took, but for those that were stopped.
@@ -89,13 +86,9 @@ impl Pacing {
         self.quotas.by_table()
     }
 
-    /// The views that read a table to which these demands make a bulk change. A large write that is nearly all of its epoch counts as
-    /// one whatever it is expected to cost: if it takes its readers longer than a data epoch, then it is one.
+    /// The views that read a table to which these demands make a [large write](Quotas::large_writes).
     pub fn bulk_readers(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
-        let (mut bulk, rows) = (self.quotas.bulk_changes(demands), demands.iter().map(|it| it.rows).sum::<u64>());
-        bulk.extend(
-            demands.iter().filter(|it| it.largest >= MIN_LARGE_WRITE_ROWS.max(rows / 10 * 9)).map(|it| it.table),
-        );
+        let bulk = self.quotas.large_writes(demands);
         let readers = self.sources.iter().filter(|(_, tables)| tables.iter().any(|table| bulk.contains(table)));
         readers.map(|(&view, _)| view).collect()
     }
@@ -110,7 +103,8 @@ impl Pacing {
         let sources = |view: &RelationId| self.sources.get(view).into_iter().flatten().copied();
         let costliest_source = |view| sources(view).filter_map(|table| Some((samples.get(&table)?.time, table))).max();
         let stopped = epoch.stopped.iter().filter(|(_, overrun)| **overrun == Overrun::BulkChange);
-        let cut_short = BTreeSet::from_iter(stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1)));
+        let stopped = stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1));
+        let cut_short = self.quotas.cut_short(stopped, epoch.demands);
         let (mut absent, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         // Room that was kept for any other trailing view would only make epochs small, and leave it no time to catch up.
         for (id, _) in views.iter().filter(|(_, view)| view.overrun() == Some(Overrun::BulkChange)) {

@@ -58,7 +58,8 @@ impl RecentChanges {
         }
     }
 
-    fn is_complete(&self) -> bool {
+    /// Whether the generation has had data epochs for a whole [`PERIOD`].
+    pub fn is_complete(&self) -> bool {
         self.span.is_some_and(|(first, last)| last >= first + PERIOD)
     }
 
