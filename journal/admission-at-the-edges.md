@@ -1,0 +1,71 @@
+# Admission at the edges
+
+**Problem.** [One rule for overload](overload.md) and [admission without a trial](less-waiting.md) each passed their own tests. Together they failed three timed tests of the release before, and a fourth now and then.
+A run on 24 machines then showed that one slow epoch could starve all streams. Figures are of release builds, on four cores of a busy host.
+
+## A small view beside a hot key
+
+A join's hot key filled the epochs with one task, on one of four threads. A view of another table that needed 0.7 ms of each 2 s was never let in, as its room was 2% of the idle time, and none was idle.
+
+| option | |
+| --- | --- |
+| 2% of the idle *cores* | Not built. Where epochs wait for the store, any number of such views would get in. |
+| **An overdraft:** views past the reserve share 2% of the time, and each may take a quarter of what is left | Built. It is renewed once there is a reserve again. |
+
+Two more things held such a view up.
+
+- **A full cluster stopped all backfills,** although three cores were idle. Backfills now go on if the epoch's longest task was over half of it, and the cores and the memory aren't spent.
+  The epoch's processor time alone can't show that: sixteen threads that wait for a disk also use about one core.
+- **Each of its barriers waited for a data epoch.** It took 6.3 s to reach its first trial. After a view has moved on, the next data epoch now leaves a pause of a sixteenth of the last one's length.
+  The same view was then ready 12 ms after the epoch that it had to wait for.
+
+## A stream that has never fitted
+
+Until a load ends, nothing that the leader sees tells it from an endless one. A view that is created 32 s into a bulk load of 52 s must wait, and one beside a stream of 150% should be refused within 30 s.
+
+| option | |
+| --- | --- |
+| Wait 25 s, and not 50 | Not built. It refuses more views during every bulk load. |
+| Estimate the stream's rate from its first batches, as the release before did | Not brought back. Only a yes or a no is needed. |
+| **A producer that sent for half a second before it was first held back is a stream** | Built. A bulk load fills two quotas at once. Beside such a stream a view has 15 s, once the overload has lasted for 25. |
+
+A bulk load whose client offers under four times the cluster's capacity looks like a stream. That is why the view has 15 s, where it has 5 beside a steady rate that no longer fits.
+
+## An owner's limit
+
+Views with a limit of 0.14 cores had taken 0.20 over 30 s. The code had three ways to exceed it, which were mended together and not measured apart.
+
+- Each time that views were taken out, those that stayed had a whole burst again. They now have none until they have saved for it.
+- Catching up had a burst of its own. It now has one period's worth.
+- A step was counted only at its end, so the next steps began before the leader had heard of it. It is now paid in advance.
+
+## Views whose builds show too little
+
+Forty views with `WHERE n >` the table's present maximum were created at once, each with a true cost of about 14%. No stored row passed, so each build showed 9%, and eight entered without a trial.
+The next data epoch was an early trial, with 0.4 s of changes, but its load was reckoned over its slot of 1.9 s. So six more passed, and epochs ran back to back. Views were 4.5 and 5.0 s stale in two runs.
+
+- A build whose filter has passed no row on any worker shows nothing, and the view has a trial.
+- Until it is measured, a view keeps from later ones up to ten times what its build shows: as much as its budget would let it take.
+- In a trial, such views are measured over the trial's period, and the load doesn't fall for the trial's haste.
+
+Six then entered, and staleness was 3.0 and 3.3 s.
+
+## One cold epoch on 24 machines
+
+After a worker was lost, its successor's first epoch took 4.4 s. At 3 s the epoch counted as late, and the last 37 of 900 views were stopped, as each took twice its usual time there.
+That backpressured their tables to about 1,000 rows an epoch on each worker, where 26,000 arrived each second, for 8 s.
+
+- In a generation's first data epochs, no view is stopped for taking twice its usual time. The limits on processor time still hold.
+- Under a tenth of a table's readers don't backpressure it, unless a write was large. Catching up gets about that share of a full worker anyway.
+
+Only unit tests show these two. The run has not been repeated.
+
+## What is still wrong
+
+- **A view still waits for the epoch that is running.** One barrier is in flight at a time. On one thread, a view with 8 ms of work took 0.03 to 0.6 s at a load of 0.3 or 0.6.
+  One with 0.4 s of work took 0.5 to 0.7 s at 0.3, and 1.5 to 2.2 s at 0.6, where the spare time alone would make it 1 s. Shorter epochs would cure the first, at the price of their fixed cost.
+- **The load leaves out flushes and merges.** Under 900 views they took 26 to 38% as much processor time as the epochs. Only the guard on the wall clock sees them, once they delay epochs.
+  Counting them would refuse views from about 60% of today's load on, and that has not been tried under a heavy load.
+- **A filter that passes a few stored rows and all later ones** still hides one view's cost, and so does one that begins some seconds later. That view then trails.
+- **A stream that has outgrown its steady rate** looks like a bulk load through the same producer, so a new view has its usual 50 s.
+- **One worker's producers can lag alone.** On the 24 machines, views stayed 25 to 45 s stale for another 80 s. Three workers that we looked at had no backlog by then, and one on a slow host had 18 s. That was not traced.
