@@ -110,7 +110,7 @@ def test_after_a_minute_at_one_and_a_half_times_the_capacity_all_views_are_fresh
         rows = int(capacity * (1.5 if 150 <= offset < 750 else 0.7))
         return pa.record_batch({"n": range(rows), "at": [began + offset / 10] * rows})
 
-    stream_steadily(cluster, "events", batch_at, 10, producer="surging")
+    stream_steadily(cluster, "events", batch_at, 10, stopped := threading.Event(), producer="surging")
     watch(cluster, 75)
     peak_s = staleness_s(cluster, VIEWS[0])
     assert peak_s > PROMISE_S
@@ -121,6 +121,7 @@ def test_after_a_minute_at_one_and_a_half_times_the_capacity_all_views_are_fresh
             late_at = time.monotonic()
         assert late_at < began + 75 + 180
     print(f"{peak_s:.1f} s stale after the minute, and fresh {late_at - began - 75:.0f} s later")
+    stopped.set()
     assert_exact(cluster)
 
 

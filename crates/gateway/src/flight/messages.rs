@@ -98,10 +98,26 @@ impl Messages {
 
     /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.
     pub async fn next_if_ready(&mut self) -> Result<Option<FlightData>> {
-        self.has_more().now_or_never().transpose()?;
-        let len = self.unread.get(1..HEADER_BYTES).map(|mut header| header.get_u32() as usize);
-        let is_ready = len.is_some_and(|len| len <= FREE_BYTES && HEADER_BYTES + len <= self.unread.len());
-        if is_ready && !self.turn.0.holds_any() { self.next().await } else { Ok(None) }
+        if self.turn.0.holds_any() || !self.have_arrived(HEADER_BYTES)? {
+            return Ok(None);
+        }
+        let len = (&self.unread[1..]).get_u32() as usize;
+        if len <= FREE_BYTES && self.have_arrived(HEADER_BYTES + len)? { self.next().await } else { Ok(None) }
+    }
+
+    /// Whether so many `bytes` can be read without a wait. They come in HTTP/2 frames of 16 KiB at most, which this joins.
+    fn have_arrived(&mut self, bytes: usize) -> Result<bool> {
+        let (mut frames, mut len) = (vec![self.unread.clone()], self.unread.len());
+        while len < bytes
+            && let Some(Some(frame)) = self.body.next().now_or_never()
+        {
+            let frame = frame.map_err(unreadable)?;
+            len += frame.len();
+            frames.push(frame);
+        }
+        frames.retain(|frame| !frame.is_empty());
+        self.unread = if frames.len() > 1 { frames.concat().into() } else { frames.pop().unwrap_or_default() };
+        Ok(len >= bytes)
     }
 
     /// It is safe to cancel.
@@ -140,4 +156,28 @@ pub fn buffer_bytes(message: &FlightData) -> usize {
 
 fn unreadable(reason: impl std::fmt::Display) -> seamline_core::Error {
     invalid(format!("unreadable message: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_message_of_several_frames_is_ready_once_all_have_arrived() {
+        let message = FlightData::new().with_data_body(vec![7; 50_000]);
+        let encoded = [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
+        let (sender, frames) = futures::channel::mpsc::unbounded::<Result<Bytes>>();
+        let send = |bytes: &[u8]| {
+            bytes.chunks(16 << 10).for_each(|frame| sender.unbounded_send(Ok(frame.to_vec().into())).unwrap())
+        };
+        let body = Body::from_stream(frames);
+        let mut messages = Messages::new(StreamBudget::within(1 << 30), body);
+        send(&encoded.repeat(3)[..120_000]);
+        for _ in 0..2 {
+            assert_eq!(messages.next_if_ready().await.unwrap().as_ref(), Some(&message));
+        }
+        assert_eq!(messages.next_if_ready().await.unwrap(), None);
+        send(&encoded.repeat(3)[120_000..]);
+        assert_eq!(messages.next_if_ready().await.unwrap(), Some(message));
+    }
 }
