@@ -60,6 +60,14 @@ That backpressured their tables to about 1,000 rows an epoch on each worker, whe
 
 Only unit tests show these two. The run has not been repeated.
 
+## A queue that the cluster could not see
+
+After each fault in that run, the backlog drained at 1.1 times the rate of arrival, and no worker reported one. We first blamed the credits. But once the load had ended, one worker was left with input, and it took
+130,000 rows a second in regular epochs of 0.2 s, on 0.3 cores. A producer that waits for credit calls for an early epoch, and none did.
+
+A gateway hands its home the batches that have arrived as one group, and waits for their admission. A batch counted as arrived only if it lay within one HTTP/2 frame, of 16 KiB. So each larger one made a round trip of its own.
+With 15 ms on the answers between two workers, a stream of 48 kB batches got 50 a second, where the benchmark's need 40. The gateway now joins the frames that have arrived, for batches of up to 256 KiB.
+
 ## What is still wrong
 
 - **A view still waits for the epoch that is running.** One barrier is in flight at a time. On one thread, a view with 8 ms of work took 0.03 to 0.6 s at a load of 0.3 or 0.6.
@@ -67,5 +75,7 @@ Only unit tests show these two. The run has not been repeated.
 - **The load leaves out flushes and merges.** Under 900 views they took 26 to 38% as much processor time as the epochs. Only the guard on the wall clock sees them, once they delay epochs.
   Counting them would refuse views from about 60% of today's load on, and that has not been tried under a heavy load.
 - **A filter that passes a few stored rows and all later ones** still hides one view's cost, and so does one that begins some seconds later. That view then trails.
-- **A stream that has outgrown its steady rate** looks like a bulk load through the same producer, so a new view has its usual 50 s.
-- **One worker's producers can lag alone.** On the 24 machines, views stayed 25 to 45 s stale for another 80 s. Three workers that we looked at had no backlog by then, and one on a slow host had 18 s. That was not traced.
+- **A stream that has outgrown its steady rate** looks like a bulk load through the same producer, so a new view has its usual 50 s. It also had that beside a second stream that began on a
+  table whose views took half of the time already, as that was held back within its first half second.
+- **One worker's producers can lag alone.** On the 24 machines, views stayed 25 to 45 s stale for another 80 s. The likely cause is [mended](#a-queue-that-the-cluster-could-not-see), but the run has not been repeated.
+  The leader's estimate of a backlog still starts afresh in each generation, and sees no queue that forms before a stream's home.

@@ -485,11 +485,11 @@ async fn a_view_that_is_created_late_in_a_bulk_load_waits_for_its_end() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_has_never_fitted_has_a_new_view_refused_within_half_a_minute() {
-    let mut cluster = Loaded::start(&[5; 10]).await;
-    // Each batch is 0.25 s of work, and half of the time is spare.
-    let _stream = cluster.load(TABLE, 1000, 200).await;
+    let mut cluster = Loaded::start(&[1; 10]).await;
+    // Each batch is 0.05 s of work.
+    let _stream = cluster.load(TABLE, 10_000, 35).await;
     cluster.watch(35, |_| false).await;
-    cluster.create(TABLE, 5).await;
+    cluster.create(TABLE, 1).await;
     let views = cluster.watch(25, |_| false).await;
     let is_refused = matches!(&views[10].state, ViewState::Failed(why) if why.state == SqlState::REFUSED);
     assert!(is_refused, "{}", describe(&views));
