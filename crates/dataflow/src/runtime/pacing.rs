@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use seamline_core::{Barrier, Catalog, Overrun, RelationId};
 
+use crate::backfill::ENOUGH_TIME;
 use crate::host::quota::{Demand, Quota, Quotas, Sample};
 use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
 use crate::{Host, Spending};
-
-/// What the readers of a smaller write take is mostly their fixed cost.
-const MIN_LARGE_WRITE_ROWS: u64 = 10_000;
 
 pub(super) struct Pacing {
     pub quotas: Quotas,
@@ -74,11 +72,12 @@ impl Pacing {
         self.reported = catalog.limited_views().into_iter().map(|(view, ..)| (view, reported(view))).collect();
     }
 
-    /// See [`seamline_core::EpochReport::upkeep_times`].
-    pub fn take_upkeep_times(&mut self) -> Vec<(RelationId, Duration)> {
+    /// See [`seamline_core::EpochReport::upkeep_times`]. A view's `running_steps` are paid in advance, or the next ones would begin
+    /// before the leader had heard of these. What they don't use pays for its later work.
+    pub fn take_upkeep_times(&mut self, running_steps: impl Fn(RelationId) -> usize) -> Vec<(RelationId, Duration)> {
         let times = self.reported.iter_mut().map(|(&view, reported)| {
-            let total = self.spending.total(view);
-            (view, total.saturating_sub(std::mem::replace(reported, total)))
+            let total = (self.spending.total(view) + ENOUGH_TIME * running_steps(view) as u32).max(*reported);
+            (view, total - std::mem::replace(reported, total))
         });
         times.filter(|(_, time)| !time.is_zero()).collect()
     }
@@ -87,13 +86,9 @@ impl Pacing {
         self.quotas.by_table()
     }
 
-    /// The views that read a table to which these demands make a bulk change. A large write that is nearly all of its epoch counts as
-    /// one whatever it is expected to cost: if it takes its readers longer than a data epoch, then it is one.
+    /// The views that read a table to which these demands make a [large write](Quotas::large_writes).
     pub fn bulk_readers(&self, demands: &[Demand]) -> BTreeSet<RelationId> {
-        let (mut bulk, rows) = (self.quotas.bulk_changes(demands), demands.iter().map(|it| it.rows).sum::<u64>());
-        bulk.extend(
-            demands.iter().filter(|it| it.largest >= MIN_LARGE_WRITE_ROWS.max(rows / 10 * 9)).map(|it| it.table),
-        );
+        let bulk = self.quotas.large_writes(demands);
         let readers = self.sources.iter().filter(|(_, tables)| tables.iter().any(|table| bulk.contains(table)));
         readers.map(|(&view, _)| view).collect()
     }
@@ -108,7 +103,8 @@ impl Pacing {
         let sources = |view: &RelationId| self.sources.get(view).into_iter().flatten().copied();
         let costliest_source = |view| sources(view).filter_map(|table| Some((samples.get(&table)?.time, table))).max();
         let stopped = epoch.stopped.iter().filter(|(_, overrun)| **overrun == Overrun::BulkChange);
-        let cut_short = BTreeSet::from_iter(stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1)));
+        let stopped = stopped.filter_map(|(view, _)| Some(costliest_source(view)?.1));
+        let cut_short = self.quotas.cut_short(stopped, epoch.demands);
         let (mut absent, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         // Room that was kept for any other trailing view would only make epochs small, and leave it no time to catch up.
         for (id, _) in views.iter().filter(|(_, view)| view.overrun() == Some(Overrun::BulkChange)) {
