@@ -12,6 +12,9 @@ use crate::source::UpstreamTypes;
 /// How a followed column of `xml` has its type.
 const FOLLOWED_XML: &str = "upstream_other(142)";
 
+/// Parts of the SQL that may go by letters' case or class.
+const CASED_SPELLINGS: [&str; 8] = ["substring", "lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
+
 /// Whether a `view`, in a catalog that was stored in this `format`, may have a plan with other rows or errors than its query has.
 pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> bool {
     let suspect = || Suspect::new(catalog, view);
@@ -28,6 +31,7 @@ pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> 
                 || it.orders_text_in_a_function()
         })
         || (format < 31 && suspect().knows_only_ascii_letters())
+        || (format < 32 && suspect().may_have_lost_a_collation())
 }
 
 /// A view, with all that its query names, however indirectly.
@@ -116,13 +120,22 @@ impl<'a> Suspect<'a> {
     /// Only ASCII letters had a case or a class, also in the constants that were computed when the view was created.
     fn knows_only_ascii_letters(&self) -> bool {
         const FUNCTIONS: [&str; 4] = ["Strings.Lower", "Strings.Upper", "Strings.Initcap", "Patterns."];
-        const SPELLINGS: [&str; 8] = ["substring", "lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
         let is_called = |part: &String| FUNCTIONS.iter().any(|it| part.starts_with(&format!("function {it}")));
         let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
         let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));
         let has_other_letters = !text.is_ascii() || ["\\", "chr"].iter().any(|it| text.contains(it));
         self.view.physical.iter().flat_map(|plan| &plan.parts).any(is_called)
-            || (has_other_letters || self.view.physical.is_none()) && SPELLINGS.iter().any(|it| text.contains(it))
+            || (has_other_letters || self.view.physical.is_none()) && CASED_SPELLINGS.iter().any(|it| text.contains(it))
+    }
+
+    /// Some functions, such as `nullif`, didn't pass an argument's collation on to one that goes by letters' case or class.
+    fn may_have_lost_a_collation(&self) -> bool {
+        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
+        let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));
+        let mut columns = self.named.iter().flat_map(|it| &it.columns);
+        let has_collation = ["collate", "::name", " as name)"].iter().any(|it| text.contains(it))
+            || columns.any(|it| it.collation.is_some() || it.sql_type == "name");
+        has_collation && CASED_SPELLINGS.iter().any(|it| text.contains(it))
     }
 
     fn followed(&self) -> impl Iterator<Item = &UpstreamTypes> {

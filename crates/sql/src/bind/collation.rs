@@ -16,9 +16,8 @@ use super::ctype::Ctypes;
 use super::{Binder, Table};
 use crate::error::{TYPE_MISMATCH, unsupported};
 use crate::rel::Rel;
-use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
+use crate::scalar::{Derivation, Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
-use crate::value::letters::Ctype;
 
 /// What `COLLATE` can name.
 #[derive(Clone, Copy, PartialEq)]
@@ -219,14 +218,14 @@ impl Binder<'_> {
         let mark = |mark, value: Scalar| Scalar { ty: value.ty, node: Node::Call(mark, vec![value]) };
         let needs_order = self.has_linguistic_default() && collation != Collation::Default && !self.in_c.has(&value);
         let value = if needs_order { mark(Function::Cast, value) } else { value };
-        let ctype = match collation {
-            Collation::C => Ctype::Ascii,
-            Collation::CUtf8 => Ctype::Unicode,
-            Collation::Default if self.in_c.ctypes.has_collate => self.default_ctype(),
+        let named = match collation {
+            Collation::C => Unicode::CollateC,
+            Collation::CUtf8 => Unicode::Collate,
+            Collation::Default if self.in_c.ctypes.has_collate => Unicode::Derived(Derivation::ExplicitDefault),
             Collation::Default => return Ok(value),
         };
         self.in_c.ctypes.has_collate = true;
-        Ok(mark(Function::Unicode(if ctype == Ctype::Ascii { Unicode::CollateC } else { Unicode::Collate }), value))
+        Ok(mark(Function::Unicode(named), value))
     }
 
     /// Fails if PostgreSQL would put these values in order by the default collation of a followed table's database.

@@ -4,29 +4,20 @@
 //! that reads only tables followed from PostgreSQL must give what it gives upstream, so its default is `C`, where only ASCII does.
 //! A view keeps the default of its own query, whoever reads it.
 //!
-//! An expression takes after its operands, as in PostgreSQL. A `COLLATE` in it comes first; then a column's own collation, or the
-//! type `name`, which is in `C`; and last the default. A column of a view or a subquery has the collation of its expression.
+//! [`super::derivation`] has the rules by which an expression takes after its operands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
-use seamline_core::Catalog;
+use seamline_core::{Catalog, Result};
 use seamline_core::catalog::{Collation, Column, Relation};
 
-use super::{Binder, Table};
-use crate::scalar::{Function, Id, Node, Scalar, Unicode, Var};
+use super::derivation::Operand;
+use super::{Binder, Output, Table};
+use crate::error::INDETERMINATE_COLLATION;
+use crate::scalar::{Derivation, Function, Id, Node, Scalar, Unicode, Var};
 use crate::value::Type;
 use crate::value::letters::Ctype;
-
-/// Where a text has its [`Ctype`] from. Among the operands of a call, the greatest decides.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Origin {
-    /// A column without a collation of its own.
-    Default,
-    /// A column with one, or the type `name`.
-    Implicit(Ctype),
-    Collate(Ctype),
-}
 
 /// The kinds of table that a query reads, through any views.
 #[derive(Clone, Copy, Default)]
@@ -58,7 +49,7 @@ impl Tables {
 #[derive(Clone, Default)]
 pub(super) struct Ctypes {
     /// The columns that don't have the default.
-    columns: BTreeMap<Id, Origin>,
+    columns: BTreeMap<Id, Derivation>,
     /// Those of them that have become columns of an item of `FROM`.
     implicit: BTreeSet<Id>,
     tables: Tables,
@@ -68,6 +59,8 @@ pub(super) struct Ctypes {
     assumed: BTreeSet<Ctype>,
     /// Whether it has a `COLLATE`, or reads a column with a collation. Until then, computed columns are not tracked.
     pub has_collate: bool,
+    /// The texts that have been bound within the expression that is being bound.
+    pub operands: Vec<Operand>,
 }
 
 impl Ctypes {
@@ -88,26 +81,29 @@ impl Ctypes {
 
     /// The values that are `in_default` have the default, whatever they are made of.
     #[recursive]
-    fn of(&self, value: &Scalar, in_default: &[Scalar]) -> Option<Origin> {
-        let of_type = (value.ty == Type::Name).then_some(Origin::Implicit(Ctype::Ascii));
-        match &value.node {
-            _ if !value.ty.element().unwrap_or(value.ty).is_collatable() => None,
-            _ if in_default.contains(value) => Some(Origin::Default),
+    pub fn of(&self, value: &Scalar, in_default: &[Scalar]) -> Option<Derivation> {
+        let of_type = Derivation::of_type(value.ty);
+        Some(match &value.node {
+            _ if !value.ty.element().unwrap_or(value.ty).is_collatable() => return None,
+            _ if in_default.contains(value) => Derivation::Default,
             Node::Literal(_) => of_type,
-            Node::Column(id) => match self.columns.get(id).copied() {
-                Some(Origin::Collate(ctype)) if self.implicit.contains(id) => Some(Origin::Implicit(ctype)),
-                origin => origin.or(of_type).or(Some(Origin::Default)),
+            Node::Column(id) => match self.columns.get(id) {
+                Some(own) if self.implicit.contains(id) => own.of_column(),
+                own => own.copied().unwrap_or(of_type),
             },
-            Node::Call(Function::Unicode(Unicode::Collate), _) => Some(Origin::Collate(Ctype::Unicode)),
-            Node::Call(Function::Unicode(Unicode::CollateC), _) => Some(Origin::Collate(Ctype::Ascii)),
-            Node::Call(_, operands) => operands.iter().filter_map(|it| self.of(it, in_default)).max().or(of_type),
-        }
+            Node::Call(Function::Unicode(Unicode::Collate), _) => Derivation::ExplicitUnicode,
+            Node::Call(Function::Unicode(Unicode::CollateC), _) => Derivation::ExplicitC,
+            Node::Call(Function::Unicode(Unicode::Derived(own)), _) => *own,
+            Node::Call(_, operands) => {
+                operands.iter().filter_map(|it| self.of(it, in_default)).reduce(Derivation::merge).unwrap_or(of_type)
+            }
+        })
     }
 
     /// Notes that a column is computed from `operand`, perhaps among others.
     pub fn derive(&mut self, var: Var, operand: &Scalar) {
-        if let Some(origin) = self.of(operand, &[]).max(self.columns.get(&var.id).copied()) {
-            self.columns.insert(var.id, origin);
+        if let Some(own) = self.of(operand, &[]) {
+            self.columns.entry(var.id).and_modify(|known| *known = known.merge(own)).or_insert(own);
         }
     }
 
@@ -119,8 +115,8 @@ impl Ctypes {
     /// Notes the collations of a relation's stored `columns`, which these `vars` stand for.
     pub fn note_stored(&mut self, vars: &[Var], columns: &[Column]) {
         for (var, collation) in vars.iter().zip(columns).filter_map(|(var, it)| Some((var, it.collation?))) {
-            let ctype = if collation == Collation::C { Ctype::Ascii } else { Ctype::Unicode };
-            self.columns.insert(var.id, Origin::Implicit(ctype));
+            let is_c = collation == Collation::C;
+            self.columns.insert(var.id, if is_c { Derivation::ImplicitC } else { Derivation::ImplicitUnicode });
             self.has_collate = true;
         }
     }
@@ -136,17 +132,21 @@ impl Binder<'_> {
     }
 
     /// The columns that would store the outputs of a query.
-    pub(super) fn columns_of(&mut self, query: &Table) -> Vec<Column> {
+    pub(super) fn columns_of(&mut self, query: &Table) -> Result<Vec<Column>> {
         self.note_collations(&query.rel);
-        let collation = |var: Var| match self.in_c.ctypes.of(&var.into(), &[])? {
-            Origin::Default => None,
-            Origin::Implicit(Ctype::Ascii) | Origin::Collate(Ctype::Ascii) => {
-                (var.ty != Type::Name).then_some(Collation::C)
-            }
-            Origin::Implicit(Ctype::Unicode) | Origin::Collate(Ctype::Unicode) => Some(Collation::CUtf8),
+        let column = |Output { name, var, .. }: &Output| {
+            let collation = match self.in_c.ctypes.of(&(*var).into(), &[]).map(Derivation::of_column) {
+                Some(Derivation::ImplicitC) if var.ty != Type::Name => Some(Collation::C),
+                Some(Derivation::ImplicitUnicode) => Some(Collation::CUtf8),
+                Some(Derivation::Unset) => {
+                    return Err(INDETERMINATE_COLLATION
+                        .error(format!("no collation was derived for column \"{name}\": give it a COLLATE clause")));
+                }
+                _ => None,
+            };
+            Ok(Column { collation, ..var.ty.column_named(name.clone()) })
         };
-        let outputs = query.columns.iter();
-        outputs.map(|it| Column { collation: collation(it.var), ..it.var.ty.column_named(it.name.clone()) }).collect()
+        query.columns.iter().map(column).collect()
     }
 
     /// The twin of `function` for `C.utf8`, if it has one and these operands are in that collation.
@@ -156,13 +156,13 @@ impl Binder<'_> {
         operands: impl IntoIterator<Item = &'s Scalar>,
     ) -> Option<Function> {
         let twin = Unicode::twin_of(function)?;
-        if self.in_c.ctypes.has_collate {
-            self.learn_scopes();
-        }
-        let origins = operands.into_iter().filter_map(|it| self.in_c.ctypes.of(it, &self.in_c.in_default));
-        let ctype = match origins.max() {
-            Some(Origin::Collate(ctype) | Origin::Implicit(ctype)) => ctype,
-            Some(Origin::Default) | None => self.default_ctype(),
+        let ctype = match self.derivation(operands) {
+            Some(Derivation::ImplicitUnicode | Derivation::ExplicitUnicode) => Ctype::Unicode,
+            // Only SQL that an earlier release has stored gets here with a conflict, and that release took `C`.
+            Some(Derivation::ImplicitC | Derivation::ExplicitC | Derivation::Conflict | Derivation::Unset) => {
+                Ctype::Ascii
+            }
+            Some(Derivation::Default | Derivation::ExplicitDefault) | None => self.default_ctype(),
         };
         (ctype == Ctype::Unicode).then_some(twin)
     }

@@ -7,6 +7,7 @@
 mod collation;
 mod columns;
 mod ctype;
+mod derivation;
 mod expr;
 mod followed;
 mod names;
@@ -599,10 +600,12 @@ impl<'a> Binder<'a> {
         (binder.now_parameter, binder.is_stored, binder.is_probing) = (self.now_parameter, true, self.is_probing);
         binder.is_as_written = self.is_as_written;
         binder.followed.clone_from(&self.followed);
+        let operands = std::mem::take(&mut self.in_c.ctypes.operands);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
+        self.in_c.ctypes.operands = operands;
         self.tells_epoch |= binder.tells_epoch;
         *self.clock_readings.get_mut() += binder.clock_readings.get();
         self.needs_to_see.extend(binder.needs_to_see);

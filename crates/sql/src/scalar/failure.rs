@@ -47,7 +47,7 @@ impl Scalar {
             F::Greatest | F::Least => low_if(self.ty.data_type().is_primitive()),
             F::Cast => cost_of_cast(arguments[0].ty, self.ty),
             F::Strings(function) => cost_of_string_function(function, arguments),
-            F::Unicode(Unicode::Lower | Unicode::Collate | Unicode::CollateC) => Some(Cost::Low),
+            F::Unicode(Unicode::Lower | Unicode::Collate | Unicode::CollateC | Unicode::Derived(_)) => Some(Cost::Low),
             F::Unicode(Unicode::Upper | Unicode::Initcap) => Some(Cost::High),
             F::Bytes(Bytes::Length | Bytes::Md5 | Bytes::Sha256 | Bytes::Sha512) => Some(Cost::High),
             F::Bytes(Bytes::OfText) => high_if(literal(1)? == "UTF8"),

@@ -55,7 +55,7 @@ pub use self::patterns::Patterns;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
 pub use self::templates::Templates;
-pub use self::unicode::Unicode;
+pub use self::unicode::{Derivation, Unicode};
 pub use self::window::{Fold, Frame, Unit, WindowFunction};
 use crate::error::UNDEFINED_FUNCTION;
 use crate::value::Type;
@@ -368,7 +368,7 @@ impl Scalar {
     /// A value that is stored alike just when SQL calls two of these equal, and that sorts as they do.
     pub fn key(self) -> Self {
         // A collation's ctype has no say in order or equality.
-        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC), marked) = &self.node {
+        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC | Unicode::Derived(_)), marked) = &self.node {
             return marked[0].clone().key();
         }
         match self.ty {

@@ -21,6 +21,26 @@ pub enum Unicode {
     Collate,
     /// The same for `COLLATE "C"`.
     CollateC,
+    /// The same for an expression whose collation doesn't follow from the calls that compute it.
+    Derived(Derivation),
+}
+
+/// The collation of a text, and how it came by it. Among the operands of a call, a later variant prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Derivation {
+    /// None: it is a subquery's column, whose expression had a conflict.
+    Unset,
+    Default,
+    /// From a column that is declared in `C.utf8`.
+    ImplicitUnicode,
+    /// From one in `C`, or from the type `name`.
+    ImplicitC,
+    /// From both of those.
+    Conflict,
+    /// From a `COLLATE`.
+    ExplicitDefault,
+    ExplicitUnicode,
+    ExplicitC,
 }
 
 impl Unicode {
@@ -38,7 +58,7 @@ impl Unicode {
     pub(super) fn apply(self, rows: Rows) -> Result<ArrayRef> {
         let is_ascii = || rows.0[0].as_string::<i32>().is_ascii();
         match self {
-            Self::Collate | Self::CollateC => Ok(rows.0[0].clone()),
+            Self::Collate | Self::CollateC | Self::Derived(_) => Ok(rows.0[0].clone()),
             Self::Patterns(function) => function.apply(Ctype::Unicode, rows),
             Self::Lower if is_ascii() => Strings::Lower.apply(rows),
             Self::Upper if is_ascii() => Strings::Upper.apply(rows),

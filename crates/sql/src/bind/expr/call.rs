@@ -128,6 +128,7 @@ impl Binder<'_> {
         )])?;
         value.ty.refuse_foreign("ORDER BY")?;
         self.check_sortable([&value])?;
+        self.check_key(&value)?;
         let value = self.guard_key_order(value);
         let descending = item.options.sort == Some(OrderBySort::Desc);
         Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })

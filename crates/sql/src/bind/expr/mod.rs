@@ -104,6 +104,10 @@ pub fn negated_literal(mut expr: &Expr) -> Option<String> {
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
+        self.value_of(expr).inspect(|value| self.note_operand(expr, value))
+    }
+
+    fn value_of(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
             Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
             expr if let Some(key) = self.scope().key_spelt_as(expr)? => self.refer_by_repeat(expr).map(|()| key.into()),
@@ -169,6 +173,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
+        self.with_derived_collation(expr, |binder| binder.by_syntax(expr))
+    }
+
+    fn by_syntax(&mut self, expr: &Expr) -> Result<Scalar> {
         match expr {
             Expr::Identifier(column) => self.column(std::slice::from_ref(column)),
             Expr::CompoundIdentifier(parts) => self.column(parts),

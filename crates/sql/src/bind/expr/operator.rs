@@ -215,6 +215,7 @@ impl Binder<'_> {
         let [left, right] =
             [left, right].map(|side| if let Value::Typed(side) = side { Ok(side) } else { self.convert(side, known) });
         let (mut left, mut right) = (left?, right?);
+        self.check_compared(&left, &right)?;
         if !is_equality {
             self.check_sortable([&left, &right])?;
             self.guard_key_orders([&mut left, &mut right]);

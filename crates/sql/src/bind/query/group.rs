@@ -262,6 +262,7 @@ impl Binder<'_> {
             }
         };
         value.clone().equality_key()?;
+        self.check_key(&value)?;
         let is_same = |key: &Key| match key.place.zip(place) {
             Some((own, other)) => own == other,
             None => key.value.is_written_like(&value) || spelling.is_some() && key.spelling == spelling,

@@ -286,7 +286,17 @@ impl Binder<'_> {
             }
             (operator, left, right) => self.compare_sets(vars, [left, right], *operator == SetOperator::Intersect, all),
         };
+        if !all || *operator != SetOperator::Union {
+            self.check_distinct(&rel, &Vec::from_iter(columns.iter().map(|column| column.var)))?;
+        }
         Ok(Table { rel: bounded(rel)?, columns })
+    }
+
+    /// Fails unless the duplicates among these `columns` of `rel` can be told.
+    fn check_distinct(&mut self, rel: &Rel, columns: &[Var]) -> Result<()> {
+        check_comparable(columns)?;
+        self.note_collations(rel);
+        columns.iter().try_for_each(|&column| self.check_key(&column.into()))
     }
 
     /// `INTERSECT` or `EXCEPT`: groups both sides' rows together, and counts those of each side. With `all`,

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
-use super::{Table, check_comparable};
+use super::Table;
 use crate::bind::columns::{Found, Name};
 use crate::bind::expr::array::array_of;
 use crate::bind::expr::call::arguments;
@@ -78,6 +78,7 @@ impl Binder<'_> {
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
         let distinct_on = distinct_on.iter().map(|key| {
             let key = self.output_or_expr(key, &list, &outputs, "DISTINCT ON")?;
+            self.check_key(&key)?;
             self.guard_as_in(&order, key).equality_key()
         });
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
@@ -168,7 +169,7 @@ impl Binder<'_> {
         }
         table.columns.truncate(width);
         if is_distinct {
-            check_comparable(&vars)?;
+            self.check_distinct(&table.rel, &vars)?;
             table.rel = table.rel.group(&mut self.ids, keep(vars), Vec::new());
         } else if !distinct_on.is_empty() {
             table.rel = self.first_of_each(table.rel, distinct_on, &order);

@@ -124,7 +124,7 @@ impl Binder<'_> {
         let mut new = old.clone();
         let mut values = Vec::from_iter(old.columns.iter().map(|column| Scalar::null(Type::of(column))));
         let mut visible = Vec::new();
-        for (column, var) in self.columns_of(&query).into_iter().zip(query.vars()) {
+        for (column, var) in self.columns_of(&query)?.into_iter().zip(query.vars()) {
             let value = Scalar::from(var);
             let namesake = old.position(&column.name).filter(|&it| old.columns[it].collation == column.collation);
             let same = namesake.filter(|&index| {

@@ -246,7 +246,7 @@ impl<'a> Binder<'a> {
         // Its rows are those of this epoch, whatever becomes of the relations that they are read from.
         self.binding.take();
         let table = self.table(table.rel, values)?;
-        let columns = checked(self.columns_of(&table))?;
+        let columns = checked(self.columns_of(&table)?)?;
         let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
         Ok((relation, self.finish(table)))
     }
@@ -260,7 +260,7 @@ impl<'a> Binder<'a> {
         let table = table
             .renamed(&view.columns)
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
-        let columns = checked(self.columns_of(&table))?;
+        let columns = checked(self.columns_of(&table)?)?;
         let (table, in_place) =
             match view.replace.then(|| self.replaced_under_readers(&name)).flatten().filter(|_| self.in_view) {
                 Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
