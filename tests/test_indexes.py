@@ -254,7 +254,7 @@ def test_statements_about_indexes_fare_as_in_postgres(cluster, oracle):
         "CREATE INDEX ON t_n_idx (n) WHERE n > 0",
         "CREATE INDEX ON t_n_idx (abs(n))",
         "CREATE INDEX ON t_n_idx USING gin (n)",
-        "EXPLAIN ANALYZE SELECT 1",
+        "EXPLAIN ANALYZE CREATE MATERIALIZED VIEW v AS SELECT 1",
         "EXPLAIN DELETE FROM t_n_idx",
     ]:
         with refused("0A000"):

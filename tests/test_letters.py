@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import Upstream, outcome, patiently, refused, until
 from harness.dumps import dump, restore
 from harness.following import agree
 from harness.releases import release_of_format_30
@@ -123,6 +123,55 @@ def test_a_columns_collation_passes_through_every_kind_of_query(oracle):
         oracle.same_as_read_and_view(text)
     steps = "SELECT c, 0 FROM t UNION ALL SELECT upper(x), n + 1 FROM r WHERE n < 1"
     oracle.run(f"WITH RECURSIVE r (x, n) AS ({steps}) SELECT x, lower(x) FROM r")
+
+
+def test_every_function_of_text_passes_on_its_arguments_collations(oracle):
+    """PostgreSQL's catalog lists the functions. Each argument in turn is in `C`, and then the others are in `C.utf8`."""
+    oracle.run("""CREATE TABLE t (w text, c text COLLATE "C", u text COLLATE "C.utf8")""")
+    oracle.run("INSERT INTO t VALUES ('é', 'à', 'ü')")
+    listed = """SELECT DISTINCT proname || '(' || array_to_string(ARRAY(
+            SELECT CASE WHEN type IN (21, 23, 20) THEN '1' WHEN type IN (1009, 2277, 5078) THEN 'ARRAY[{}]' ELSE '{}' END
+            FROM unnest(proargtypes) type), ', ') || ')'
+        FROM pg_proc WHERE pronamespace = 11 AND prokind IN ('f', 'a') AND provolatile <> 'v' AND proname !~ '^(pg|has)_'
+        AND proargtypes::oid[] <@ '{20,21,23,25,1009,2276,2277,2283,5077,5078}' ORDER BY 1"""
+    forms = [form for [form] in oracle.postgres.execute(listed) if "{}" in form]
+    forms += ["nullif({}, {})", "coalesce({}, {})", "least({}, {})", "{} || {}", "{} < {}", "{} LIKE {}", "{} ILIKE {}"]
+    forms += ["{} ~ {}", "{} IN ({}, 'a')", "CASE WHEN true THEN {} ELSE {} END", "CASE {} WHEN '' THEN 'a' ELSE {} END"]
+    forms += ["NULL || {} || {}", "string_agg({}, ',' ORDER BY {})", "lag({}, 0) OVER (ORDER BY {})", "(SELECT {} || {})"]
+    forms += ["lag({}, 1, {}) OVER ()", "{} || (SELECT {} COLLATE \"default\")", "position({} IN {})", "(ARRAY[{}, {}])[1]"]
+    compared, differences = 0, []
+    with oracle.cluster.connect() as connection:
+        for form, other in itertools.product(forms, "wu"):
+            for place in range(count := form.count("{}")):
+                call = form.format(*("c" if it == place else other for it in range(count)))
+                query = f"SELECT upper(coalesce(({call})::text, '') || 'é') FROM t"
+                ours, theirs = outcome(connection, query), outcome(oracle.postgres, query)
+                if ours.sqlstate in (None, "42P21", "42P22") and theirs.sqlstate in (None, "42P21", "42P22"):
+                    compared += 1
+                    differences += [(call, ours.sqlstate or ours.rows, theirs.sqlstate or theirs.rows)] * (ours != theirs)
+    assert compared > 300 and not differences, "\n".join(map(str, differences))
+
+
+def test_columns_in_two_collations_meet_only_where_postgresql_lets_them(oracle):
+    fill_collated(oracle.run)
+    for statement in [
+        "SELECT c || u, length(c || u), upper((c || u) COLLATE \"C\") FROM t",
+        "SELECT upper(nullif(w, c)), upper(md5(c) || 'é') FROM t GROUP BY nullif(w, c), c",
+        "SELECT id FROM t ORDER BY c || u",
+        "SELECT count(*) FROM t GROUP BY c || u",
+        "SELECT DISTINCT c || u FROM t",
+        "SELECT c FROM t UNION SELECT u FROM t",
+        "SELECT c FROM t UNION ALL SELECT u FROM t",
+        "SELECT upper(x) FROM (SELECT c FROM t UNION ALL SELECT u FROM t) s (x)",
+        "SELECT upper(x || 'é') FROM (SELECT c || u FROM t) s (x)",
+        "SELECT 1 FROM t a JOIN t b ON a.c = b.u",
+        "SELECT 1 FROM t WHERE c IN (SELECT u FROM t)",
+        'SELECT w COLLATE "C" || w COLLATE "C.utf8" FROM t',
+        "CREATE VIEW mixed AS SELECT c || u FROM t",
+        "CREATE TABLE mixed AS SELECT c || u FROM t",
+    ]:
+        oracle.same(statement)
+    oracle.same_as_read_and_view("SELECT upper(nullif(w, c || '-')), upper(md5(c) || 'é') FROM t")
 
 
 @pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW", "VIEW"])

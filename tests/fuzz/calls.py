@@ -30,6 +30,7 @@ HINTS = {
     r"similar_to": ["similar", "key"],
     r"~~|LIKE|like": ["word", "like", "key"],
     r"to_char\(\{(time|interval)": [None, "time_template"],
+    r"to_number": ["numeric", "number_template"],
     r"to_char": [None, "number_template"],
     r"to_date|to_timestamp": ["timestamp", "time_template"],
     r"date_trunc|date_part|extract": ["field", None, "zone"],

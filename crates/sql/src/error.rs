@@ -55,6 +55,11 @@ pub fn unsupported(construct: impl Display) -> Error {
     SqlState::NOT_SUPPORTED.error(format!("{construct} is not supported"))
 }
 
+/// The same, with what to write `instead`.
+pub fn unsupported_but(construct: impl Display, instead: &str) -> Error {
+    SqlState::NOT_SUPPORTED.error(format!("{construct} is not supported: {instead}"))
+}
+
 pub fn unmaintainable(construct: impl Display) -> Error {
     SqlState::NOT_SUPPORTED.error(format!("{construct} is not supported in a materialized view"))
 }

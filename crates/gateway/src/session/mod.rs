@@ -504,7 +504,7 @@ impl Session {
                 if let Explain::View(view, _) = &mut explain {
                     self.apply_settings(view);
                 }
-                interrupt.guard(explain.into_query(&*snapshot)).await?
+                interrupt.guard(self.evaluate(explain.into_query(self.cluster.clone(), snapshot.clone()))).await?
             }
             Statement::Subscribe(subscription) => return interrupt.guard(self.subscribe(subscription, snapshot)).await,
             Statement::Verify(verification) => {

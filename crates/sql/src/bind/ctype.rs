@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use recursive::recursive;
-use seamline_core::{Catalog, Result};
 use seamline_core::catalog::{Collation, Column, Relation};
+use seamline_core::{Catalog, Result};
 
 use super::derivation::Operand;
 use super::{Binder, Output, Table};

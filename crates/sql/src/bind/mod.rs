@@ -361,6 +361,7 @@ impl<'a> Binder<'a> {
             Syntax::Declare { name, hold, rows } => {
                 Statement::Declare { name: name.clone(), hold: *hold, rows: Box::new(self.statement(rows)?) }
             }
+            Syntax::FailingRows(name, limit) => Statement::Query(self.failing_rows(name, limit.as_deref())?),
             Syntax::Verify(name) => Statement::Verify(self.verify(name)?),
             Syntax::CreateTable { name, source, .. }
                 if let [retention @ .., (option, table)] = &source[..]
@@ -425,6 +426,10 @@ impl<'a> Binder<'a> {
             Syntax::CreateView(view) => self.create_view(view)?,
             Syntax::CreateIndex(index) => self.create_index(index)?,
             Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {
+                Statement::Query(query) if options.analyze && !query.effects.is_empty() => {
+                    return Err(unsupported("EXPLAIN ANALYZE of a call with a side effect"));
+                }
+                Statement::Query(query) if options.analyze => Explain::Analysis(query),
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
                     relation.index().into_iter().for_each(|index| self.need(Need::on(index.on, Privileges::SELECT)));

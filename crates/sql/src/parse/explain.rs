@@ -10,7 +10,7 @@ use crate::value::parse_boolean;
 
 #[derive(Clone, Copy)]
 pub struct ExplainOptions {
-    /// Whether to show what an existing view has cost.
+    /// Whether to run a query, or to show what an existing view has cost.
     pub analyze: bool,
     /// Whether to show estimates otherwise.
     costs: bool,
@@ -28,12 +28,14 @@ impl Reader<'_> {
         let options = self.explain_options()?;
         if self.eat("materialized view") || self.eat("index") {
             return Ok(Syntax::ExplainExisting(self.name()?, options));
-        } else if options.analyze {
-            return Err(unsupported("EXPLAIN ANALYZE, other than of an existing MATERIALIZED VIEW or INDEX,"));
         } else if self.eat("explain") {
             return Err(unsupported("EXPLAIN of EXPLAIN"));
         }
         match self.statement()? {
+            (tag @ ("CREATE MATERIALIZED VIEW" | "CREATE INDEX"), _) if options.analyze => Err(unsupported(format!(
+                "EXPLAIN ANALYZE of {tag} (create it, then EXPLAIN ANALYZE {} name)",
+                &tag[7..]
+            ))),
             ("SELECT" | "CREATE MATERIALIZED VIEW" | "CREATE INDEX", subject) => {
                 Ok(Syntax::Explain(Box::new(subject), options))
             }
@@ -41,7 +43,7 @@ impl Reader<'_> {
         }
     }
 
-    /// `[ANALYZE] [VERBOSE]`, or a list in parentheses. `VERBOSE` adds nothing.
+    /// `[ANALYZE] [VERBOSE]`, or a list in parentheses. `VERBOSE`, `TIMING`, `SUMMARY` and `BUFFERS` change nothing.
     fn explain_options(&mut self) -> Result<ExplainOptions> {
         let mut options = ExplainOptions { analyze: self.eat("analyze") || self.eat("analyse"), costs: true };
         if self.eat("verbose") || options.analyze || !self.parser.consume_token(&Token::LParen) {
@@ -56,7 +58,7 @@ impl Reader<'_> {
             match name.as_str() {
                 "analyze" | "analyse" => options.analyze = parse_boolean(&value).map_err(not_boolean)?,
                 "costs" => options.costs = parse_boolean(&value).map_err(not_boolean)?,
-                "verbose" => {}
+                "verbose" | "timing" | "summary" | "buffers" => {}
                 "format" if value == "text" => {}
                 _ => return Err(unsupported(format!("the option {} of EXPLAIN", name.to_ascii_uppercase()))),
             }

@@ -62,7 +62,7 @@ fn is_string(token: &Token) -> bool {
 }
 
 /// Whether an operator after these tokens has a left operand.
-fn ends_operand([before, token]: [&Token; 2]) -> bool {
+pub fn ends_operand([before, token]: [&Token; 2]) -> bool {
     match token {
         Token::Word(_) if *before == Token::Period => true,
         Token::Word(word) if word.keyword == BY => !matches!(keyword(before), ORDER | GROUP | PARTITION),

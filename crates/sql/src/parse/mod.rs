@@ -11,7 +11,9 @@ mod dialect;
 mod explain;
 mod function;
 mod grammar;
+mod other_dialects;
 mod print;
+mod qualify;
 mod quote;
 mod schema;
 mod spelling;
@@ -35,6 +37,7 @@ use seamline_core::{Error, Result, SqlState};
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
 pub use self::function::{FUNCTION_QUERY, FunctionBody, NewFunction, RETURN};
+pub use self::other_dialects::refusal_of_function;
 pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};
 pub use self::schema::is_system_schema;
@@ -91,6 +94,8 @@ pub enum Syntax {
         rows: Box<Syntax>,
     },
     Verify(ObjectName),
+    /// `SHOW FAILING ROWS`, with any limit.
+    FailingRows(ObjectName, Option<Box<ast::Expr>>),
     CreateTableAs {
         name: ObjectName,
         if_not_exists: bool,
@@ -276,11 +281,10 @@ pub fn statements(text: &str) -> Result<Vec<(&'static str, Syntax)>> {
         if reader.at_end() {
             return Ok(statements);
         }
-        let (tag, syntax) = reader.statement()?;
-        if !reader.at_end() {
-            return Err(reader.unexpected());
-        }
-        statements.push((tag, syntax));
+        let start = reader.parser.index();
+        let read = reader.statement().and_then(|it| if reader.at_end() { Ok(it) } else { Err(reader.unexpected()) });
+        statements
+            .push(read.map_err(|error| other_dialects::refusal_of_clause(&reader.parser, start).unwrap_or(error))?);
     }
 }
 
@@ -318,6 +322,11 @@ impl<'a> Reader<'a> {
         }
         if self.eat("show create function") {
             return Ok(("SHOW", Syntax::ShowCreateFunction(self.name()?)));
+        }
+        if self.eat("show failing rows from") {
+            let (name, has_limit) = (self.name()?, self.eat("limit"));
+            let limit = has_limit.then(|| self.with(Parser::parse_expr).map(Box::new)).transpose()?;
+            return Ok(("SHOW", Syntax::FailingRows(name, limit)));
         }
         if let Some((tag, control)) = self.control()? {
             return Ok((tag, Syntax::Control(control)));

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Wor
 use seamline_core::{Result, SqlState};
 
 use super::dialect::MAX_RECURSION;
-use super::grammar;
+use super::{grammar, qualify};
 use crate::error::{locate, too_complex, unsupported};
 
 /// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
@@ -45,6 +45,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     mark_as_of_joins(&mut tokens);
+    qualify::mark_clauses(&mut tokens);
     Ok(tokens)
 }
 

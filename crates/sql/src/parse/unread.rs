@@ -34,6 +34,11 @@ const CLAUSES: &[(&str, &str)] = &[
     (", _ [", "setting an element of an array"),
     ("compression _", "COMPRESSION"),
     ("using index tablespace", "USING INDEX TABLESPACE"),
+    ("? on empty", "ON EMPTY (write coalesce)"),
+    ("default ? on empty", "ON EMPTY (write coalesce)"),
+    ("? on error", "ON ERROR"),
+    ("default ? on error", "ON ERROR"),
+    ("json_value ( ... ? passing", "PASSING (write jsonb_path_query_first)"),
 ];
 
 /// How many tokens before an error its clause may begin.
@@ -69,7 +74,7 @@ fn follows_nested_subquery(parser: &Parser, index: usize) -> bool {
 }
 
 /// The index after the tokens from `start` on that match a `pattern`, if they do.
-fn end_of(pattern: &[&str], parser: &Parser, start: usize) -> Option<usize> {
+pub fn end_of(pattern: &[&str], parser: &Parser, start: usize) -> Option<usize> {
     let token = |index| &parser.token_at(index).token;
     let is_listed = |index| matches!(token(index), Token::Word(_) | Token::Comma | Token::Period);
     match pattern {

@@ -25,6 +25,12 @@ struct Origin {
     is_key: bool,
 }
 
+/// An expression that is NULL nowhere, and fails wherever one of the `values` does; unless none can.
+fn probe<'s>(values: impl IntoIterator<Item = &'s Scalar>) -> Option<Scalar> {
+    let fallible = values.into_iter().filter(|value| value.can_fail());
+    fallible.map(Scalar::is_null).reduce(|all, it| all.compare(Comparison::Equal, it))
+}
+
 impl Rel {
     /// The operators of an optimized query that can fail by an expression of their own, each after all beneath it.
     #[recursive]
@@ -35,10 +41,21 @@ impl Rel {
 
     /// The query for a row on which one of [those](Self::fallible_operators) fails, if a row is to blame.
     pub fn failing_row(&self, ids: &mut Ids) -> Option<FailingRow> {
+        let FailingRow { rel, names, mut value } = self.failing_rows(ids)?;
+        let (shown, input, order, rank) = (rel.columns(), Box::new(rel), Vec::new(), ids.var(Type::BigInt));
+        let rel =
+            Self::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, fence: Fence::Plain };
+        let place = |var: Var| Some(Var { id: shown.iter().position(|it| it.id == var.id)? as _, ..var }.into());
+        value.replace(&|part| place(part.as_var()?));
+        Some(FailingRow { rel, names, value })
+    }
+
+    /// The query for all such rows. Its `value` reads its columns by their own ids.
+    pub fn failing_rows(&self, ids: &mut Ids) -> Option<FailingRow> {
         let (mut rows, values) = match self.clone() {
             Self::Filter(input, tests) => (*input, Vec::from_iter(Scalar::all(tests))),
             Self::Project(input, columns) | Self::Unnest(input, _, columns) => {
-                (*input, columns.into_iter().map(|column| column.1).filter(Scalar::can_fail).collect())
+                (*input, columns.into_iter().map(|column| column.1).collect())
             }
             Self::Join { left, right, keys, tests, method, .. } => {
                 let pairs = Self::Join { left, right, kind: JoinKind::Inner, keys, tests: Vec::new(), method };
@@ -46,8 +63,7 @@ impl Rel {
             }
             _ => return None,
         };
-        // This is NULL nowhere, and fails wherever one of the values does.
-        let mut value = values.iter().map(Scalar::is_null).reduce(|all, it| all.compare(Comparison::Equal, it))?;
+        let value = probe(&values)?;
         let (read, origins) = (value.columns(), rows.carry_keys(ids));
         let name = |var| origins.iter().find(|it| it.var == var).map_or("a computed value", |it| &it.name).to_owned();
         let mut shown = Vec::from_iter(origins.iter().filter(|it| it.is_key).map(|it| it.var));
@@ -56,15 +72,25 @@ impl Rel {
         if shown.is_empty() {
             return None;
         }
-
-        let input = Box::new(rows.filter(vec![value.clone().or_null().is_null()]));
-        let input = Box::new(input.prune_to(ids, keep(shown.iter().copied())));
-        let (order, rank) = (Vec::new(), ids.var(Type::BigInt));
-        let rel =
-            Self::Sort { input, order, offset: 0, limit: Some(1), rank, has_many_rows: false, fence: Fence::Plain };
-        let place = |var: Var| Some(Var { id: shown.iter().position(|it| it.id == var.id)? as _, ..var }.into());
-        value.replace(&|part| place(part.as_var()?));
+        rows.skip_failing_rows();
+        let rel = rows.filter(vec![value.clone().or_null().is_null()]).prune_to(ids, keep(shown.iter().copied()));
         Some(FailingRow { rel, names: shown.into_iter().map(name).collect(), value })
+    }
+
+    /// Has each operator leave out the rows on which its expressions fail.
+    #[recursive]
+    fn skip_failing_rows(&mut self) {
+        self.inputs_mut().into_iter().for_each(Self::skip_failing_rows);
+        match self {
+            Self::Filter(_, tests) | Self::Join { tests, .. } if tests.iter().any(Scalar::can_fail) => {
+                *tests = Vec::from_iter(Scalar::all(std::mem::take(tests)).map(Scalar::or_null));
+            }
+            Self::Project(input, columns) | Self::Unnest(input, _, columns) => {
+                let passes = probe(columns.iter().map(|column| &column.1)).map(|it| it.or_null().is_null().not());
+                **input = std::mem::replace(&mut **input, Self::unit()).filter(Vec::from_iter(passes));
+            }
+            _ => {}
+        }
     }
 
     /// Adds the keys of the stored rows that each of its rows comes from. A group's key stands for the rows in it.

@@ -108,6 +108,17 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
     }
 }
 
+/// Texts as values of another type, with NULL for each that is none.
+pub fn parse_or_null(texts: &ArrayRef, to: Type) -> Result<ArrayRef> {
+    let (mut texts, mut start) = (Vec::from_iter(texts.as_string::<i32>()), 0);
+    // An iterator of unknown length keeps each attempt from making room for all the rest.
+    while let Err((index, _)) = to.parse(texts[start..].iter().copied().filter(|_| true)) {
+        texts[start + index] = None;
+        start += index + 1;
+    }
+    to.parse(texts).map_err(|(_, error)| error)
+}
+
 /// Makes a column of a type with [`Type::digits`], checking its range.
 fn to_scaled<'a, A: Input<'a>>(rows: Rows<'a>, convert: impl Fn(A) -> Result<i128>) -> Result<ArrayRef> {
     fn narrow<T: TryFrom<i128> + Output>(value: i128, to: Type) -> Result<T> {

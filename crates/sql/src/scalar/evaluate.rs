@@ -37,6 +37,11 @@ fn broadcast(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
     Ok(take(&array, &UInt32Array::from_value(0, rows)))
 }
 
+/// `len` of the `rows` rows of each column. One that an expression doesn't read may have any length.
+fn slices(columns: &[ArrayRef], rows: usize, start: usize, len: usize) -> Vec<ArrayRef> {
+    columns.iter().map(|column| if column.len() == rows { column.slice(start, len) } else { column.clone() }).collect()
+}
+
 fn valid(array: &dyn Array) -> BooleanBuffer {
     array.nulls().map_or_else(|| BooleanBuffer::new_set(array.len()), |nulls| nulls.inner().clone())
 }
@@ -201,6 +206,11 @@ impl Scalar {
                 Output::collect(Type::Text, values.map(Ok))
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
+            Function::ErrorOf => {
+                let error = |row| arguments[0].column(&slices(columns, rows, row, 1), 1).err();
+                let texts = (0..rows).map(|row| error(row).map(|it| format!("{}{}", it.state.as_str(), it.message)));
+                Output::collect(Type::Text, texts.map(Ok))
+            }
             Function::UnsupportedOnError => arguments[0].run(columns, rows).map_err(|error| {
                 let reason = arguments[1].as_literal().flatten().filter(|_| error.state.as_str().starts_with('2'));
                 reason.map(|it| SqlState::NOT_SUPPORTED.error(format!("{}: {it}", error.message))).unwrap_or(error)
@@ -224,16 +234,19 @@ impl Scalar {
     }
 
     fn evaluate_or_null(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        // Text may be bad in every row, and halving would then take two evaluations for each.
+        if let Node::Call(Function::Cast, from) = &self.node
+            && matches!(from[0].ty, Type::Text | Type::Varchar(_))
+            && let Ok(texts) = from[0].column(columns, rows)
+        {
+            return cast::parse_or_null(&texts, self.ty);
+        }
         self.column(columns, rows).or_else(|_| {
             if rows == 1 {
                 return Self::null(self.ty).constant();
             }
-            let [front, back] = [(0, rows / 2), (rows / 2, rows - rows / 2)].map(|(start, len)| {
-                // A column that it doesn't read may have any length.
-                let half =
-                    |column: &ArrayRef| if column.len() == rows { column.slice(start, len) } else { column.clone() };
-                self.evaluate_or_null(&Vec::from_iter(columns.iter().map(half)), len)
-            });
+            let [front, back] = [(0, rows / 2), (rows / 2, rows - rows / 2)]
+                .map(|(start, len)| self.evaluate_or_null(&slices(columns, rows, start, len), len));
             Ok(concat(&[&front?, &back?])?)
         })
     }
@@ -314,6 +327,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Local(function) => function.apply(rows),
         Function::Sums(function) => function.apply(first, rows),
         Function::Arrays(function) => function.apply(first, rows),
+        Function::Geometry(function) => function.apply(rows),
         Function::Bytes(function) => function.apply(rows),
         Function::Patterns(function) => function.apply(Ctype::Ascii, rows),
         Function::Unicode(function) => function.apply(rows),
@@ -329,6 +343,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         | Function::Parameter(_)
         | Function::UnsupportedOnError
         | Function::Packed
+        | Function::ErrorOf
         | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }

@@ -59,7 +59,8 @@ impl Scalar {
             F::Calendar(Calendar::Extract) => high_if(calendar::has_field(arguments[1].ty, literal(0)?)),
             F::Calendar(Calendar::Difference) => Some(Cost::High),
             F::Sums(Sums::ToTerms | Sums::ProductToTerms | Sums::ToSketch | Sums::Limb { .. }) => Some(Cost::Low),
-            F::Sums(Sums::ToRank | Sums::FromRank) => Some(Cost::Low),
+            F::Sums(Sums::ToRank | Sums::FromRank | Sums::ToBits) => Some(Cost::Low),
+            F::Sums(Sums::AnyBits | Sums::AllBits | Sums::OddBits | Sums::ToPair | Sums::FromPair) => Some(Cost::High),
             // A `json` may hold an escape that is no character, such as `\u0000`. A `jsonb` can't.
             F::Documents(Documents::Member | Documents::Element | Documents::Kind) => {
                 high_if(arguments[0].ty == Type::Jsonb)

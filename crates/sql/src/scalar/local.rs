@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrays::times;
 use super::calendar::{age_by_clocks, extract_in, truncate_to};
+use super::templates::write_times;
 use crate::value::rows::{Rows, reader};
 use crate::value::time::{Unit, checked_timestamp};
 use crate::value::zone::Zone;
@@ -33,6 +34,8 @@ pub enum Local {
     },
     /// Text as an instant, or as an array of them.
     Parse,
+    /// `to_char`, by a template that may show the zone.
+    Write,
 }
 
 impl Local {
@@ -71,6 +74,7 @@ impl Local {
             }),
             Self::Print { is_json } if ty == Type::Text => rows.map(|at| Ok(zone.text_of(at, is_json))),
             Self::Print { is_json } => rows.map(|array| zone.texts_of(array, is_json)),
+            Self::Write => write_times(rows, Some(zone)),
             Self::Parse => {
                 let texts = (0..arguments[0].len()).map(reader::<&str>(&arguments[0]));
                 ty.parse_in(zone, texts).map_err(|(_, error)| error)

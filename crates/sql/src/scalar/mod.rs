@@ -13,6 +13,7 @@ mod compare;
 mod documents;
 mod evaluate;
 mod failure;
+mod geometry;
 mod json_path;
 mod jsonb;
 mod like;
@@ -20,6 +21,7 @@ mod local;
 mod math;
 mod numerics;
 pub mod packed;
+mod pairs;
 mod parameters;
 mod parts;
 mod patterns;
@@ -48,6 +50,7 @@ pub use self::bytes::Bytes;
 pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
 pub use self::documents::Documents;
+pub use self::geometry::Geometry;
 pub use self::json_path::JsonPath;
 pub use self::local::Local;
 pub use self::math::Math;
@@ -150,6 +153,9 @@ pub enum Function {
     RangeInOrder,
     JsonPath(JsonPath),
     Unicode(Unicode),
+    /// The SQLSTATE and then the message with which its argument fails for a row; or NULL.
+    ErrorOf,
+    Geometry(Geometry),
 }
 
 impl Function {
@@ -368,7 +374,9 @@ impl Scalar {
     /// A value that is stored alike just when SQL calls two of these equal, and that sorts as they do.
     pub fn key(self) -> Self {
         // A collation's ctype has no say in order or equality.
-        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC | Unicode::Derived(_)), marked) = &self.node {
+        if let Node::Call(Function::Unicode(Unicode::Collate | Unicode::CollateC | Unicode::Derived(_)), marked) =
+            &self.node
+        {
             return marked[0].clone().key();
         }
         match self.ty {

@@ -18,7 +18,7 @@ use seamline_core::terms::{self, Term};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
-use super::sketch;
+use super::{pairs, sketch};
 use crate::error::LIMIT_EXCEEDED;
 use crate::value::rows::{Input, Rows, decimals_fit, length, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, SmallNumeric, Type, power_of_ten};
@@ -35,6 +35,8 @@ const INFINITY: i32 = NAN + 1;
 const MINUS_INFINITY: i32 = NAN + 2;
 /// Plus a scale: how many numerics have it.
 const SCALES: i32 = NAN + 3;
+/// Among the terms of integers' bits, how many integers are negative.
+const NEGATIVES: i32 = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Sums {
@@ -61,6 +63,15 @@ pub enum Sums {
     /// A key as a [`sketch`] of itself, in terms; and the estimate of the distinct keys in a sum of those.
     ToSketch,
     FromSketch,
+    /// A `bigint` as terms that count its bits.
+    ToBits,
+    /// The bits that any, all, or an odd number of some integers have. It takes the sum of their terms, and their count.
+    AnyBits,
+    AllBits,
+    OddBits,
+    /// A key and a value as one of [`pairs`]; and the value of such a pair.
+    ToPair,
+    FromPair,
 }
 
 impl Sums {
@@ -82,6 +93,15 @@ impl Sums {
             }
             (Self::ToSketch, ..) => sketch::of_each(&rows.0[0]),
             (Self::FromSketch, ..) => rows.map(|sum| Ok(sketch::estimate(sum))),
+            (Self::ToBits, ..) => write_bytes::<BinaryType, _>(values(rows).map(Ok), |value, out| {
+                bit_terms(value).for_each(|term| terms::append(term, out));
+                Ok(())
+            }),
+            (Self::AnyBits, ..) => rows.map2(|sum, _: i64| Ok(bits_where(sum, |set| set > 0))),
+            (Self::AllBits, ..) => rows.map2(|sum, count: i64| Ok(bits_where(sum, |set| set == count.into()))),
+            (Self::OddBits, ..) => rows.map2(|sum, _: i64| Ok(bits_where(sum, |set| set % 2 == 1))),
+            (Self::ToPair, ..) => pairs::pack(rows),
+            (Self::FromPair, ..) => pairs::value_of(rows),
             (Self::Square, ..) => {
                 rows.map(|value: Numeric| match value.scale().unwrap_or(0) as usize + value.bytes() {
                     ..=MAX_SQUARED_SIZE => Ok(value.multiply(&value)),
@@ -118,6 +138,23 @@ impl Sums {
             (Self::FromRank, ..) => rows.map(|rank: i64| Ok(f64::from_bits(flip(rank) as u64))),
         }
     }
+}
+
+/// Each bit's bucket counts the integers in which it is set. A negative one counts for all bits in [`NEGATIVES`], and against
+/// those that it lacks, so that small numbers of either sign have few terms.
+fn bit_terms(value: i64) -> impl Iterator<Item = Term> {
+    let (bits, amount) = if value < 0 { (!value, -1) } else { (value, 1) };
+    let rests =
+        std::iter::successors(Some(bits), |rest| Some(rest & rest.wrapping_sub(1))).take_while(|rest| *rest != 0);
+    rests.map(move |rest| (rest.trailing_zeros() as i32, amount)).chain((value < 0).then_some((NEGATIVES, 1)))
+}
+
+/// The integer with the bits for whose counts in a sum of [`bit_terms`] the test holds.
+fn bits_where(sum: &[u8], test: impl Fn(i128) -> bool) -> i64 {
+    let negatives = amount(sum, NEGATIVES);
+    let differing =
+        terms::decode(sum).filter(|&(bit, more)| bit != NEGATIVES && test(negatives + more) != test(negatives));
+    differing.fold(-i64::from(test(negatives)), |bits, (bit, _)| bits ^ 1 << bit)
 }
 
 /// The terms of numerics that were just computed, and so needn't be written as a column and read back.

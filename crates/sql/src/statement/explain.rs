@@ -1,8 +1,13 @@
 //! `EXPLAIN`. How a view is built, and where a read finds its rows, only the engine knows; it is asked, and runs nothing.
+//! Only `EXPLAIN ANALYZE` of a query runs that.
 
+use std::sync::Arc;
+
+use futures::TryStreamExt;
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::{Figures, Read, Snapshot, Subject};
+use seamline_core::cluster::{Cluster, Figures, Read, Snapshot, Subject};
+use tokio::time::Instant;
 
 use crate::read::Field;
 use crate::read::{Query, selection};
@@ -14,6 +19,8 @@ use crate::value::Type;
 pub enum Explain {
     /// A read.
     Query(Query),
+    /// A read that is to be run too, for its number of rows and its time.
+    Analysis(Query),
     /// A materialized view or an index, which needn't exist.
     View(Relation, Figures),
 }
@@ -24,9 +31,19 @@ impl Explain {
     }
 
     /// The query whose rows are the explanation's lines.
-    pub async fn into_query(self, snapshot: &dyn Snapshot) -> Result<Query> {
+    pub async fn into_query(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Query> {
         let mut parts = Vec::new();
         match self {
+            Self::Analysis(query) => {
+                outline(&query.rel, &[], 0, &mut parts)?;
+                let (start, mut rows) = (Instant::now(), 0);
+                let mut batches = query.run(cluster, snapshot.clone()).await?;
+                while let Some(batch) = batches.try_next().await? {
+                    rows += batch.num_rows();
+                }
+                let time = format!("Execution Time: {:.3} ms", start.elapsed().as_secs_f64() * 1e3);
+                parts.extend([format!("Rows: {rows}"), time].map(|line| (0, Part::Line(line))));
+            }
             Self::Query(query) => outline(&query.rel, &[], 0, &mut parts)?,
             Self::View(view, figures) => parts.push((0, Part::Engine(Subject::View(view, figures).into()))),
         }

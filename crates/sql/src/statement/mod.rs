@@ -107,11 +107,33 @@ pub enum Statement {
     CreateView(Command),
 }
 
+fn relations(scanned: Vec<&Source>) -> BTreeSet<RelationId> {
+    let relation = |source: &Source| if let Source::Relation(id, _) = source { Some(*id) } else { None };
+    scanned.into_iter().filter_map(relation).collect()
+}
+
+impl Query {
+    /// The tables and views whose stored rows it reads.
+    pub(crate) fn relations(&self) -> BTreeSet<RelationId> {
+        relations(self.scanned())
+    }
+
+    fn scanned(&self) -> Vec<&Source> {
+        let (mut found, mut open) = (Vec::new(), vec![&self.rel]);
+        while let Some(rel) = open.pop() {
+            if let Rel::Scan(source, _) = rel {
+                found.push(source);
+            }
+            open.extend(rel.inputs());
+        }
+        found
+    }
+}
+
 impl Statement {
     /// The tables and views whose stored rows it reads at its snapshot.
     pub fn relations(&self) -> BTreeSet<RelationId> {
-        let relation = |source: &Source| if let Source::Relation(id, _) = source { Some(*id) } else { None };
-        self.scanned().into_iter().filter_map(relation).collect()
+        relations(self.scanned())
     }
 
     /// Whether it is a query of system views alone, and of those that tell an operator how the cluster fares.
@@ -178,18 +200,12 @@ impl Statement {
             | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
             Self::Returning(returning) if let Change::Insert(_, query, _) = &returning.mutation.0 => query,
             Self::Mutation(Mutation(Change::Joined(joined))) => &joined.query,
+            Self::Explain(Explain::Analysis(query)) => query,
             Self::Verify(verification) => &verification.differences,
             Self::CopyOut(rows, _) | Self::Export(rows, _) | Self::Declare { rows, .. } => return rows.scanned(),
             _ => return Vec::new(),
         };
-        let (mut found, mut open) = (Vec::new(), vec![&query.rel]);
-        while let Some(rel) = open.pop() {
-            if let Rel::Scan(source, _) = rel {
-                found.push(source);
-            }
-            open.extend(rel.inputs());
-        }
-        found
+        query.scanned()
     }
 
     /// Whether it may run in a read-only transaction.

@@ -37,7 +37,7 @@ impl Reads {
             }
             Statement::Query(query)
             | Statement::CreateTableAs(_, query)
-            | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),
+            | Statement::Explain(Explain::Query(query) | Explain::Analysis(query)) => reads.add_rel(&query.rel),
             Statement::Verify(verification) => reads.add_rel(&verification.query.rel),
             Statement::CopyOut(rows, _) | Statement::Export(rows, _) | Statement::Declare { rows, .. } => {
                 return Self::of(rows);

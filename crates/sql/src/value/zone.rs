@@ -116,9 +116,16 @@ impl Zone {
             Self::Fixed(offset) => return offset.into(),
             Self::Named(zone) => zone,
         };
-        let known = [DateTime::<Utc>::MIN_UTC, DateTime::<Utc>::MAX_UTC].map(|end| i128::from(end.timestamp_micros()));
-        let at = DateTime::from_timestamp_micros(at.clamp(known[0], known[1]) as i64).expect("in range").naive_utc();
-        i128::from(zone.offset_from_utc_datetime(&in_tabulated_year(at)).fix().local_minus_utc()) * SECOND as i128
+        i128::from(zone.offset_from_utc_datetime(&tabulated(at)).fix().local_minus_utc()) * SECOND as i128
+    }
+
+    /// What it is called at this instant, such as `CEST` or `+03`.
+    pub(crate) fn abbreviation(self, at: i64) -> String {
+        match self {
+            Self::UTC => "UTC".into(),
+            Self::Fixed(_) => "GMT".into(),
+            Self::Named(zone) => zone.offset_from_utc_datetime(&tabulated(at.into())).to_string(),
+        }
     }
 
     /// When its clocks show this. A time that they skip is read by the offset before, and one that they repeat by the
@@ -127,6 +134,14 @@ impl Zone {
         let (before, after) = (self.offset(local - DAY as i128), self.offset(local + DAY as i128));
         local - if self.offset(local - after) == after { after } else { before }
     }
+}
+
+/// The time by which the rules for an instant are looked up.
+fn tabulated(at: i128) -> NaiveDateTime {
+    let known = [DateTime::<Utc>::MIN_UTC, DateTime::<Utc>::MAX_UTC].map(|end| i128::from(end.timestamp_micros()));
+    in_tabulated_year(
+        DateTime::from_timestamp_micros(at.clamp(known[0], known[1]) as i64).expect("in range").naive_utc(),
+    )
 }
 
 /// A time with the same offset in every zone. The last rules go on for ever, by months and weekdays, so that is the same time in

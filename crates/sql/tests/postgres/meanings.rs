@@ -29,7 +29,7 @@ const GROUP_ROWS: usize = 4;
 const IN_A_ZONE: &str = "/* in a zone */";
 
 /// The functions that no view has, or only one on a followed table or with a range join.
-const OUT_OF_REACH: &str = "Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
+const OUT_OF_REACH: &str = "Arrays.Lookup Documents.RequireKeyOrder ErrorOf Foreseen Packed Parameter Position Random Required \
     Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
     UnsupportedOnError";
 

@@ -10,15 +10,24 @@ use super::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::rel::{Aggregate, Sort};
-use crate::scalar::{Arrays, Fold, Function, Scalar, Strings};
+use crate::scalar::{Arrays, Fold, Function, Scalar, Strings, Sums};
 use crate::value::Type;
 
 pub const ARGUMENTS: Clause = Clause::Row("the arguments of an aggregate");
 
 pub fn is_aggregate(name: &str) -> bool {
     let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg json_object_agg jsonb_object_agg \
-        variance var_samp var_pop stddev stddev_samp stddev_pop approx_count_distinct";
-    names.split(' ').any(|aggregate| aggregate == name) || is_regression(name)
+        variance var_samp var_pop stddev stddev_samp stddev_pop approx_count_distinct bit_and bit_or bit_xor";
+    names.split(' ').any(|aggregate| aggregate == name) || is_regression(name) || extreme_by(name).is_some()
+}
+
+/// Which key's row the aggregate with this name takes its value from, if it is `arg_max` or its kin.
+fn extreme_by(name: &str) -> Option<Fold> {
+    match name {
+        "arg_max" | "max_by" => Some(Fold::Max),
+        "arg_min" | "min_by" => Some(Fold::Min),
+        _ => None,
+    }
 }
 
 /// A call's bound arguments.
@@ -96,6 +105,11 @@ impl Binder<'_> {
                 values.first().filter(|value| value.ty == Type::Char).map(|value| value.clone().cast(Type::Text));
             self.check_sortable(text.as_ref().or(values.first()))?;
         }
+        if let (Some(_), [_, key]) = (extreme_by(&call.name), &mut values[..]) {
+            key.ty.refuse_foreign(&call.name)?;
+            self.check_sortable([&*key])?;
+            *key = self.guard_key_order(key.clone()).equality_key()?;
+        }
         for value in values.iter().filter(|_| call.distinct) {
             // PostgreSQL sorts by all arguments to find the distinct ones, and a list shows that order.
             if call.name.ends_with("_agg") && value.as_literal().is_none() {
@@ -171,6 +185,9 @@ pub fn expand(name: &str, operands: Operands, mut folds: Folds) -> Result<Scalar
         [y, x] if is_regression(name) && y.ty.is_number() && x.ty.is_number() => {
             return Ok(folds.once_for_each(&[y, x], |folds| folds.regression(name, y, x)));
         }
+        [value, key] if let Some(extreme) = extreme_by(name) => {
+            return Ok(folds.value_at(extreme, value.clone(), key.clone()));
+        }
         [value] => value.clone(),
         _ => return Err(mismatch()),
     };
@@ -198,6 +215,9 @@ pub fn expand(name: &str, operands: Operands, mut folds: Folds) -> Result<Scalar
         }
         ("min" | "max", Type::Array(_)) => return Err(unsupported(format!("{name} of arrays"))),
         ("bool_and" | "every", Type::Boolean) => Aggregate::extreme(Fold::Min, value, folds.column),
+        ("bit_and", _) if ty.is_integer() => folds.bits(Sums::AllBits, value),
+        ("bit_or", _) if ty.is_integer() => folds.bits(Sums::AnyBits, value),
+        ("bit_xor", _) if ty.is_integer() => folds.bits(Sums::OddBits, value),
         ("bool_or", Type::Boolean) => Aggregate::extreme(Fold::Max, value, folds.column),
         _ if ty.is_number() && (name.starts_with("var") || name.starts_with("stddev")) => {
             let (of_sample, root) = (!name.ends_with("_pop"), name.starts_with("stddev"));

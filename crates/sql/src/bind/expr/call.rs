@@ -35,13 +35,15 @@ pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
     arguments.collect()
 }
 
-/// The names of a function's parameters, each with its default if it has one. Only some functions are known by them.
-fn parameters(function: &str) -> Option<Vec<(&'static str, Option<&'static str>)>> {
+/// The names of a function's parameters, for a call with `count` arguments, each with its default if it has one. Only some functions are known by them.
+fn parameters(function: &str, count: usize) -> Option<Vec<(&'static str, Option<&'static str>)>> {
     let list = match function {
         "make_interval" => "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0",
         "make_date" => "year month day",
         "make_time" => "hour min sec",
         "make_timestamp" => "year month mday hour min sec",
+        "make_timestamptz" if count == 6 => "year month mday hour min sec",
+        "make_timestamptz" => "year month mday hour min sec timezone",
         "jsonb_set" => "jsonb_in path replacement create_if_missing=true",
         "jsonb_path_exists" | "jsonb_path_match" | "jsonb_path_query_array" | "jsonb_path_query_first" => {
             "target path vars={} silent=false"
@@ -96,7 +98,7 @@ impl Binder<'_> {
 
     /// All the arguments of a call in the order of their parameters, if it names any.
     pub(super) fn by_position(&mut self, function: &str, list: &[FunctionArg]) -> Result<Option<Vec<Value>>> {
-        let Some(parameters) = parameters(function) else { return Ok(None) };
+        let Some(parameters) = parameters(function, list.len()) else { return Ok(None) };
         let list: Option<Vec<_>> = list.iter().map(named).collect();
         let Some(list) = list.filter(|list| list.iter().any(|(name, _)| name.is_some())) else { return Ok(None) };
         if !list.is_sorted_by_key(|(name, _)| name.is_some()) {

@@ -137,6 +137,28 @@ impl Folds<'_> {
         estimate.or_else(Scalar::literal(Type::BigInt, 0))
     }
 
+    /// `bit_or` and its kin, from the count of each bit. `which` tells the result's bits by those.
+    pub(super) fn bits(&mut self, which: Sums, value: Scalar) -> Scalar {
+        let ty = value.ty;
+        let terms = Scalar::call(Function::Sums(Sums::ToBits), vec![value.clone().cast(Type::BigInt)], Type::Bytea);
+        // Only an odd count depends on duplicates.
+        self.distinct &= which == Sums::OddBits;
+        let count = if which == Sums::AllBits { self.count(value) } else { Scalar::literal(Type::BigInt, 0) };
+        let bits = Scalar::call(Function::Sums(which), vec![self.fold(Fold::Sum, terms), count], Type::BigInt);
+        bits.cast(ty).or_null()
+    }
+
+    /// The `value` of the row with the least or the greatest `key`, of those that have both. Ties go by the values, the same way.
+    pub(super) fn value_at(&mut self, extreme: Fold, value: Scalar, key: Scalar) -> Scalar {
+        let (ty, ranked) = (value.ty, |it: Scalar| if it.ty.is_float() { it.to_rank() } else { it });
+        let pair = Scalar::call(Function::Sums(Sums::ToPair), vec![ranked(key), ranked(value)], Type::Bytea);
+        let best = vec![(self.column)(Aggregate::of(extreme, vec![pair]))];
+        match ty {
+            _ if ty.is_float() => Scalar::call(Function::Sums(Sums::FromPair), best, Type::BigInt).ranked_float(ty),
+            _ => Scalar::call(Function::Sums(Sums::FromPair), best, ty),
+        }
+    }
+
     /// The count times the sum of the products of two doubles' deviations from their means: `n Σab - Σa Σb`. They are NULL
     /// in the same rows.
     pub(super) fn spread(&mut self, a: &Scalar, b: &Scalar) -> Scalar {

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 
 use super::aggregate::is_aggregate;
 use super::call::{Call, arguments};
@@ -22,6 +22,7 @@ use crate::bind::names::search_path;
 use crate::effect::Effect;
 use crate::error::{UNDEFINED_FUNCTION, refuse, unmaintainable, unsupported};
 use crate::introspect::pg_catalog::access::Inquiry;
+use crate::parse::refusal_of_function;
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, array, time};
 
@@ -31,7 +32,7 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// PostgreSQL's documented functions that we lack, and the beginnings of whole families of them.
-const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d atand atanh bit_* bound_box broadcast \
+const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d atand atanh bit_count bound_box broadcast \
     center cosd cosh cot cotd current_* currval database_to_xml* daterange diagonal diameter enum_* \
     factorial family get_bit get_byte has_* height host hostmask inet_* int4range int8range \
     is_normalized isclosed isempty isopen json* lastval lo_* localtime lower_inc lower_inf make_* \
@@ -44,7 +45,8 @@ const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d at
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
         let (name, at) = self.function_name(&function.name)?;
-        let value = self.call(name, function).map_err(|error| self.at(at, error))?;
+        let value =
+            self.call(name.clone(), function).map_err(|error| self.at(at, with_advice(&name, function, error)))?;
         Ok(match value.as_volatile_call() {
             Some(_) => self.volatile_calls.entry(at).or_insert(value).clone(),
             None => value,
@@ -79,6 +81,17 @@ impl Binder<'_> {
             && let Some(arguments) = self.by_position(&name, &list.args)?
         {
             return self.plain_function(&name, arguments);
+        }
+        if let (FunctionArguments::List(list), None, None, "json_value") =
+            (&function.args, &function.over, &function.filter, name.as_str())
+        {
+            return self.json_value(list);
+        }
+        if let (FunctionArguments::List(list), None, None, "earth_distance") =
+            (&function.args, &function.over, &function.filter, name.as_str())
+            && let Some(distance) = self.earth_distance(&list.args)?
+        {
+            return Ok(distance);
         }
         let whole_row;
         let mut call = Call {
@@ -212,16 +225,7 @@ impl Binder<'_> {
                 };
                 Ok(Scalar::call(function, self.guard_encoding(function, parts), Type::Text))
             }
-            ("to_char", [time, template])
-                if time.ty() == Some(Type::Time)
-                    && template.clone().settle().is_template_of("HH24 HH12 HH MI SS MS US AM PM am pm") =>
-            {
-                let arguments = vec![time.clone().settle(), self.argument(name, template, Type::Text)?];
-                self.substitute(
-                    "to_char(date 'epoch' + a, replace(b, 'HH24', CASE a WHEN '24:00' THEN '24' ELSE 'HH24' END))",
-                    arguments,
-                )
-            }
+            ("pg_input_is_valid", [text, type_name]) => self.input_is_valid(text, type_name),
             ("width_bucket", [_, _]) => Err(unsupported("width_bucket with an array")),
             ("quote_literal" | "quote_nullable", [value]) => {
                 refuse([(value.ty() == Some(Type::Char), "quoting type \"char\" (cast it to text)")])?;
@@ -343,6 +347,14 @@ impl Binder<'_> {
             _ => return Err(undefined(name, &arguments)),
         })
     }
+}
+
+/// The `error` of a call; or if that is about a function of another engine's, what to write instead.
+fn with_advice(name: &str, call: &ast::Function, error: Error) -> Error {
+    let has_order = matches!(&call.args, FunctionArguments::List(list) if !list.clauses.is_empty());
+    let is_unknown = [UNDEFINED_FUNCTION, SqlState::NOT_SUPPORTED].contains(&error.state) && !is_window_function(name);
+    let is_of_name = call.over.is_none() && (is_unknown || has_order) && error.position.is_none();
+    refusal_of_function(name).filter(|_| is_of_name).unwrap_or(error)
 }
 
 pub fn is_changing(name: &str) -> bool {

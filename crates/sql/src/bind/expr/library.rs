@@ -7,6 +7,9 @@ use crate::value::{Foreign, Rounding, Type};
 
 const MAKE_TIME: &str = "CASE make_timestamp(2000, 1, 1, a, b, c) WHEN '2000-01-02' THEN '24:00' \
                          ELSE make_timestamp(2000, 1, 1, a, b, c)::time END";
+/// An offset such as `+05:30` is east of UTC here, unlike after `AT TIME ZONE`.
+const MAKE_TIMESTAMP_IN_ZONE: &str = "timezone(regexp_replace(g, '^[+-](0?[0-9]|1[0-5])(:[0-5][0-9])?$', 'UTC'), \
+    make_timestamp(a, b, c, d, e, f)) - CASE WHEN g ~ '^[+-][0-9]+$' THEN g || ':00' WHEN g ~ '^[+-]' THEN g ELSE '0' END::interval";
 /// Each period may be given from either end. One with a NULL is known only to begin at its other end.
 const OVERLAPS: &str = "CASE WHEN least(a, b) > least(c, d) AND least(a, b) < greatest(c, d) \
                         OR least(c, d) > least(a, b) AND least(c, d) < greatest(a, b) THEN true \
@@ -137,8 +140,9 @@ fn scalars(name: &str) -> Vec<Signature> {
         "to_date" => vec![Signature::new(&[Text, Text], Date, Function::Templates(Templates::Read))],
         "to_char" => {
             let write = |ty| Signature::new(&[ty, Text], Text, Function::Templates(Templates::Write));
-            [Timestamp, TimestampTz, Numeric, Double].map(write).into()
+            [Timestamp, TimestampTz, Interval, Numeric, Real, Double].map(write).into()
         }
+        "to_number" => vec![Signature::new(&[Text, Text], Numeric, Function::Templates(Templates::ReadNumber))],
         "age" => stamps.map(|ty| time(&[ty, ty], Interval, Calendar::Age)).into(),
         "justify_hours" | "justify_days" | "justify_interval" => {
             vec![time(
@@ -274,6 +278,11 @@ fn shorthands(name: &str) -> Vec<Signature> {
         "+" => of(&[&[Interval, Time]], "b + a"),
         "make_interval" => of(&[&[]], "interval '0'"),
         "make_time" => of(&[&[Int, Int, Type::Double]], MAKE_TIME),
+        "make_timestamptz" => {
+            let takes = [Int, Int, Int, Int, Int, Type::Double, Text];
+            let body = Body::InZone("make_timestamp(a, b, c, d, e, f)::timestamptz");
+            vec![Signature { body, ..Signature::missing(&takes[..6]) }, Signature::sql(&takes, MAKE_TIMESTAMP_IN_ZONE)]
+        }
         "overlaps" => {
             let forms = |ty| {
                 [
@@ -306,13 +315,12 @@ fn shorthands(name: &str) -> Vec<Signature> {
 
 /// PostgreSQL's other signatures for the names above. They are refused by name, and take part in choosing among them.
 fn missing(name: &str) -> Vec<Signature> {
-    use Type::{Bytea, Int, Interval, Numeric, Real, Text};
+    use Type::{Bytea, Int, Interval, Numeric, Text};
     let all = |choices: &[&[Type]]| choices.iter().map(|takes| Signature::missing(takes)).collect();
     let lengths =
         |takes: &[Type], fewest| (fewest..=takes.len()).map(|count| Signature::missing(&takes[..count])).collect();
     match name {
         "gcd" | "lcm" => all(&[&[Numeric, Numeric]]),
-        "to_char" => all(&[&[Real, Text], &[Interval, Text]]),
         "btrim" | "ltrim" | "rtrim" | "position" => all(&[&[Bytea, Bytea]]),
         "substr" => lengths(&[Bytea, Int, Int], 2),
         "substring" => all(&[&[Bytea, Int], &[Bytea, Int, Int]]),

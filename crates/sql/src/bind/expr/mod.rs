@@ -7,6 +7,8 @@ pub mod catalog;
 pub mod coerce;
 pub mod folds;
 pub mod function;
+mod geometry;
+mod lenient;
 pub mod library;
 pub mod operator;
 pub mod ordered_set;
@@ -263,6 +265,10 @@ impl Binder<'_> {
                     _ => self.expr(expr)?,
                 };
                 self.cast_as_written(value, data_type)
+            }
+            Expr::Cast { kind: CastKind::TryCast, expr, data_type, format: None } => {
+                let value = self.expr(expr)?;
+                self.try_cast(value, data_type)
             }
             Expr::Array(array) if array.named => self.array(&array.elem, None),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),

@@ -1,15 +1,15 @@
-//! Ranges and points, where they are made just to be compared: `tstzrange(a, b) @> at`, `point(x, y) <-> point(0, 0)`.
+//! Ranges, where they are made just to be compared: `tstzrange(a, b) @> at`.
 //!
-//! No type holds either. So such an operator becomes an expression of their parts, which a join can use as it does any other.
+//! No type holds one. So such an operator becomes an expression of their parts, which a join can use as it does any other.
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
 use seamline_core::{Result, SqlState};
 
-use super::operator::compute;
 use super::row::{as_call, listed};
+use super::unnest;
 use crate::bind::Binder;
 use crate::error::{UNDEFINED_FUNCTION, unsupported};
-use crate::scalar::{Arithmetic, Comparison, Function, Math, Scalar};
+use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::Type;
 
 /// An end of a range. A NULL leaves it open.
@@ -89,8 +89,14 @@ fn as_range(expr: &Expr) -> Option<(Type, Vec<&Expr>)> {
 impl Binder<'_> {
     /// An operator whose operands are no values, but pairs of them: periods, ranges or points.
     pub(super) fn of_pairs(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr) -> Result<Option<Scalar>> {
-        let as_point =
-            |expr| as_call(expr).filter(|(name, parts)| name == "point" && parts.len() == 2).map(|call| call.1);
+        let of_point = match operator {
+            BinaryOperator::AtArrow => self.of_point(right, "<@", left)?,
+            _ if matches!(unnest(left), Expr::Function(_)) => self.of_point(left, &operator.to_string(), right)?,
+            _ => None,
+        };
+        if of_point.is_some() {
+            return Ok(of_point);
+        }
         Ok(Some(match operator {
             BinaryOperator::Overlaps => match listed(left)
                 .zip(listed(right))
@@ -99,14 +105,6 @@ impl Binder<'_> {
                 Some((left, right)) => self.named("overlaps", [left, right].concat())?,
                 None => return Err(SqlState::SYNTAX_ERROR.error("each side of OVERLAPS must be a row of two values")),
             },
-            BinaryOperator::LtDashGt if let Some((from, to)) = as_point(left).zip(as_point(right)) => {
-                let parts = self.exprs([from, to].concat())?;
-                let parts: Vec<_> =
-                    parts.iter().map(|part| self.argument("point", part, Type::Double)).collect::<Result<_>>()?;
-                let sides =
-                    [0, 1].map(|axis| compute(Arithmetic::Subtract, parts[axis].clone(), parts[axis + 2].clone()));
-                Scalar::call(Function::Math(Math::Hypot), sides.into(), Type::Double)
-            }
             BinaryOperator::ArrowAt => return self.of_pairs(right, &BinaryOperator::AtArrow, left),
             BinaryOperator::AtArrow | BinaryOperator::PGOverlap if let Some((ty, arguments)) = as_range(left) => {
                 let (range, contains) = (self.range(ty, &arguments)?, *operator == BinaryOperator::AtArrow);

@@ -41,6 +41,11 @@ fn has_fixed_length(interval: &Scalar) -> bool {
     value.is_some_and(|value| reader::<Interval>(&value)(0).is_none_or(|it| it.months == 0 && it.days == 0))
 }
 
+/// Whether a template of `to_char` may have `TZ`, `OF` or their kin.
+fn may_show_zone(template: &Scalar) -> bool {
+    template.as_literal().flatten().is_none_or(|text| ["TZ", "tz", "OF", "of"].iter().any(|it| text.contains(it)))
+}
+
 fn refusal(construct: &str, zone: &str) -> seamline_core::Error {
     SqlState::NOT_SUPPORTED.error(format!(
         "{construct} is not supported in the time zone {zone}: use AT TIME ZONE or an offset, or SET TimeZone = 'UTC'"
@@ -49,7 +54,7 @@ fn refusal(construct: &str, zone: &str) -> seamline_core::Error {
 
 impl Binder<'_> {
     fn local(&self, function: Local, mut arguments: Vec<Scalar>, ty: Type) -> Scalar {
-        if matches!(function, Local::Clock | Local::Extract | Local::Print { .. }) {
+        if matches!(function, Local::Clock | Local::Extract | Local::Print { .. } | Local::Write) {
             self.clock_readings.update(|count| count + 1);
         }
         arguments.push(Scalar::literal(Type::Text, self.zones.operations.as_ref().expect("a zone")));
@@ -127,11 +132,12 @@ impl Binder<'_> {
             (Function::Calendar(Calendar::Age), Some(_)) => Some(Local::Age),
             (Function::Calendar(Calendar::Extract), Some(_)) => Some(Local::Extract),
             (Function::Arrays(Arrays::Times), Some(_)) if !has_fixed_length(&arguments[2]) => Some(Local::Series),
-            // No template shows or reads an offset.
+            (Function::Templates(Templates::Write), Some(_)) if may_show_zone(&arguments[1]) => Some(Local::Write),
             (Function::Templates(Templates::Write), Some(at)) => {
                 arguments[at] = self.toward(arguments[at].clone(), Type::Timestamp);
                 None
             }
+            // No template reads an offset.
             (Function::Templates(Templates::Read), _) if ty == Type::TimestampTz => {
                 return Ok(self.toward(Scalar::call(function, arguments, ty).cast(Type::Timestamp), ty));
             }

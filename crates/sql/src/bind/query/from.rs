@@ -15,10 +15,10 @@ use crate::bind::columns::{FromItem, ItemKind, check_distinguishable};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, bounded, shown_columns};
-use crate::error::{AMBIGUOUS_COLUMN, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_FUNCTION, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable, is_catalogs};
 use crate::introspect::system::SystemView;
-use crate::parse::{fold, quote_qualified};
+use crate::parse::{fold, quote_qualified, refusal_of_function};
 use crate::rel::{JoinKind, Rel, Source, rejects_nulls};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::Type;
@@ -167,7 +167,7 @@ impl Binder<'_> {
         let (table, item, alias) = match factor {
             TableFactor::Table { name, alias, args, with_hints, sample, with_ordinality, partitions, .. } => {
                 refuse([
-                    (sample.is_some(), "TABLESAMPLE"),
+                    (sample.is_some() && args.is_some(), "TABLESAMPLE of a function"),
                     (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
                 ])?;
                 let (_, own_name, at) = self.qualified(name)?;
@@ -178,6 +178,9 @@ impl Binder<'_> {
                         (table, self.relation_item(&relation)?)
                     }
                     Some(args) => self.called(name, arguments(&args.args)?, alias, *with_ordinality, earlier)?,
+                    None if let Some(sample) = sample => {
+                        (self.sampled(name, alias.is_some(), sample)?, self.relation_item(name)?)
+                    }
                     None => (self.relation(name, alias.is_some())?, self.relation_item(name)?),
                 };
                 (table, Some(item), alias)
@@ -422,7 +425,9 @@ impl Binder<'_> {
         let (function, name) = (self.function_name(written)?.0, self.qualified(written)?.1);
         let table = self.scoped(Clause::Row("functions in FROM"), |binder| {
             binder.scope().names = earlier.to_vec();
-            binder.table_function(written, &function, list, alias, is_numbered)
+            binder.table_function(written, &function, list, alias, is_numbered).map_err(|error| {
+                refusal_of_function(&function).filter(|_| error.state == UNDEFINED_FUNCTION).unwrap_or(error)
+            })
         })?;
         let kind = if table.columns.len() == 1 { ItemKind::Values } else { ItemKind::Other };
         Ok((table, FromItem { name, kind }))

@@ -4,6 +4,7 @@ pub mod as_of;
 mod from;
 pub mod group;
 mod recursion;
+mod sample;
 pub mod select;
 pub mod sets;
 mod time_windows;
@@ -37,6 +38,8 @@ struct Clauses<'a> {
     /// The count, which `FETCH FIRST ROW ONLY` leaves out.
     limit: Option<Option<&'a Expr>>,
     offset: Option<&'a Expr>,
+    /// Whether the peers of the last row within the limit are kept too.
+    with_ties: bool,
 }
 
 impl<'a> Clauses<'a> {
@@ -47,12 +50,13 @@ impl<'a> Clauses<'a> {
                 None => Ok(()),
             }
         }
-        let (mut with, mut order, mut limit, mut offset) = (None, None, None, None);
+        let (mut with, mut order, mut limit, mut offset, mut with_ties) = (None, None, None, None, false);
         loop {
             refuse([
                 (!query.locks.is_empty() || query.for_clause.is_some(), "FOR UPDATE or FOR SHARE"),
-                (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent), "FETCH ... WITH TIES"),
+                (query.fetch.as_ref().is_some_and(|fetch| fetch.percent), "FETCH ... PERCENT"),
             ])?;
+            with_ties |= query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
             add(&mut with, query.with.as_ref(), "WITH")?;
             add(&mut order, query.order_by.as_ref(), "ORDER BY")?;
             add(&mut limit, query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref()), "LIMIT")?;
@@ -66,7 +70,7 @@ impl<'a> Clauses<'a> {
             }
             match &*query.body {
                 SetExpr::Query(inner) => query = inner,
-                body => return Ok(Self { with, body, order, limit, offset }),
+                body => return Ok(Self { with, body, order, limit, offset, with_ties }),
             }
         }
     }
@@ -113,7 +117,22 @@ impl Binder<'_> {
                 (table, order)
             }
         };
-        let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(&clauses))?;
+        let (offset, mut limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(&clauses))?;
+        match limit {
+            _ if !clauses.with_ties => {}
+            _ if order.is_empty() => {
+                return Err(SqlState::SYNTAX_ERROR.error("WITH TIES cannot be specified without ORDER BY clause"));
+            }
+            Some(count @ 1..) => {
+                let window = Window::rank(Ranking::Rank, Vec::new(), order.clone());
+                (table.rel, limit) =
+                    (table.rel.ranked(self.ids.var(Type::BigInt), window, 0, Some(offset + count)), None);
+            }
+            None if matches!(clauses.limit, Some(Some(Expr::Value(count))) if count.value == ast::Value::Null) => {
+                return Err(INVALID_LIMIT.error("row count cannot be null in FETCH FIRST ... WITH TIES clause"));
+            }
+            _ => {}
+        }
         if order.is_empty() && offset == 0 && limit.is_none() {
             return Ok(if clauses.offset.is_some() { self.behind_fence(table) } else { table });
         } else if order.is_empty() {

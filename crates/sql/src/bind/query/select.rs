@@ -1,5 +1,5 @@
-//! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, the list,
-//! `DISTINCT`.
+//! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, `QUALIFY`,
+//! the list, `DISTINCT`.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -21,7 +21,7 @@ use crate::bind::expr::time::type_name;
 use crate::bind::expr::{negated_literal, trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
 use crate::effect::Effect;
-use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, WINDOWING_ERROR, refuse, unsupported};
 use crate::parse::{Spelling, fold};
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::Scalar;
@@ -73,6 +73,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
         let mut having = having.transpose()?;
+        let mut qualify = select.qualify.as_ref().map(|test| self.qualify(test, &outputs)).transpose()?;
         let order = order.iter().map(|item| self.sort_by_output(item, &list, &outputs));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
@@ -101,8 +102,11 @@ impl Binder<'_> {
             let typed = outputs
                 .iter_mut()
                 .filter_map(|(_, value)| if let Value::Typed(scalar) = value { Some(scalar) } else { None });
-            let above =
-                typed.chain(&mut having).chain(order.iter_mut().map(|sort| &mut sort.key)).chain(&mut distinct_on);
+            let above = typed
+                .chain(&mut having)
+                .chain(&mut qualify)
+                .chain(order.iter_mut().map(|sort| &mut sort.key))
+                .chain(&mut distinct_on);
             rel = self.group(rel, grouping, above.collect())?;
         }
         if let Some(test) = having {
@@ -115,6 +119,11 @@ impl Binder<'_> {
         }
         let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
         rel = bounded(self.attach(rel, operands)?.windows(windows))?;
+        if let Some(test) = qualify {
+            let sets = self.scope().sets.iter().map(|set| set.0.id).chain(series.iter().flat_map(Rel::ids));
+            refuse([(!test.columns().is_disjoint(&sets.collect()), "a set-returning function in QUALIFY")])?;
+            rel = self.filter(rel, test)?;
+        }
         let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
         if leading < order.len() && distinct_on.iter().any(|key| order[..leading].iter().all(|sort| sort.key != *key)) {
             return Err(INVALID_COLUMN_REFERENCE
@@ -137,6 +146,23 @@ impl Binder<'_> {
         }
         let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
         self.project(rel, outputs, order, is_distinct, distinct_on)
+    }
+
+    /// The test of `QUALIFY`. It may name the `outputs`, but an input's column hides one of those.
+    fn qualify(&mut self, test: &Expr, outputs: &Outputs) -> Result<Scalar> {
+        let names = &mut self.scope().names;
+        let inputs = names.len();
+        for (name, value) in outputs {
+            if names[..inputs].iter().all(|input| input.column != *name) {
+                names.push(Name::new(None, name.clone(), value.clone().settle()));
+            }
+        }
+        let test = self.condition(test, "QUALIFY")?;
+        self.scope().names.truncate(inputs);
+        if self.scope().windows.is_empty() {
+            return Err(WINDOWING_ERROR.error("QUALIFY needs a window function, in it or in the select list"));
+        }
+        Ok(test)
     }
 
     /// Computes the list and the keys of the order, and drops duplicates.

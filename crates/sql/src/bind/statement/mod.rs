@@ -6,6 +6,7 @@ pub mod copy;
 pub mod define;
 pub mod dml;
 pub mod expiry;
+mod failing_rows;
 mod function;
 mod index_key;
 mod returning;

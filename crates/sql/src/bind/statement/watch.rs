@@ -111,7 +111,7 @@ impl Binder<'_> {
         Ok(Verification { view: id, query, differences, ids: self.ids.clone() })
     }
 
-    fn read_of(&mut self, view: &Sql) -> Result<Query> {
+    pub(super) fn read_of(&mut self, view: &Sql) -> Result<Query> {
         self.now = self.context.epoch_time;
         let query = reparse(&view.text, |parser| parser.parse_query())?;
         let table = self.apart(&view.text, |binder| {

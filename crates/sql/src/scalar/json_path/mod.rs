@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use self::parse::{Node, Start, Step, Subscript, Test, parse};
 use super::Comparison;
 use crate::error::unsupported;
-use crate::value::array;
 use crate::value::json::{Document, Jsonb, Kind, parse_jsonb};
 use crate::value::rows::{Output, Rows, check_value, reader};
+use crate::value::{Type, array};
 
 const BAD_SUBSCRIPT: SqlState = SqlState::new("22033");
 const SINGLE_ITEM_REQUIRED: SqlState = SqlState::new("22038");
@@ -35,6 +35,8 @@ pub enum JsonPath {
     /// The same as one `jsonb`.
     Array,
     First,
+    /// The text of the one scalar that the path gives; or NULL if it gives anything else, or fails.
+    Value,
 }
 
 /// The items that a path has found so far.
@@ -66,6 +68,18 @@ fn is_structural(error: &Error) -> bool {
 impl JsonPath {
     pub(super) fn apply(self, rows: Rows) -> Result<ArrayRef> {
         match self {
+            Self::Value => {
+                let (no_variables, silent) = (Type::Jsonb.parse([Some("{}")]), Type::Boolean.parse([Some("t")]));
+                let options = [no_variables, silent].map(|constant| constant.expect("a valid literal"));
+                each(Rows(&[rows.0, &options].concat(), rows.1), |items, has_failed| {
+                    let only = items.iter().next().filter(|_| items.values.len() == 1 && !has_failed);
+                    Ok(only.and_then(|item| match item.kind() {
+                        Kind::Boolean => Some(item.text()[..1].to_owned()),
+                        Kind::Number | Kind::String => Some(item.text().to_owned()),
+                        _ => None,
+                    }))
+                })
+            }
             Self::Exists => each(rows, |items, has_failed| Ok((!has_failed).then_some(!items.values.is_empty()))),
             Self::Match => each(rows, |items, _| match Vec::from_iter(items.iter())[..] {
                 [only] if only.kind() == Kind::Boolean => Ok(Some(only.text() == "true")),
