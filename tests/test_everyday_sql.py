@@ -17,22 +17,22 @@ from harness import outcome, patiently, refused
 from harness.dumps import dump, restore
 from harness.oracle import Oracle
 
-EVENTS = """CREATE TABLE events (id int PRIMARY KEY, usr int, kind int, at int, note text, lat float8, lon float8)"""
+EVENTS = """CREATE TABLE events (id int PRIMARY KEY, usr int, kind int, tick int, note text, lat float8, lon float8)"""
 FILL = """INSERT INTO events SELECT n, n * n % 23, nullif(n * 7 % 11, 3), n * 13 % 17, CASE WHEN n % 3 = 0 THEN 'x' ELSE '' END || n % 50,
     n * 3 % 41 / 4.0, n * 5 % 37 / 4.0 FROM generate_series(1, 400) AS numbers (n)"""
 CHANGES = [
     "DELETE FROM events WHERE id % 3 = 1",
-    "UPDATE events SET at = at + 5, kind = -kind, note = 'y' WHERE id % 7 = 0",
+    "UPDATE events SET tick = tick + 5, kind = -kind, note = 'y' WHERE id % 7 = 0",
     "DELETE FROM events WHERE usr < 9",
 ]
 #: One view of each construct.
 VIEWS = {
-    "latest": "SELECT usr, id FROM events QUALIFY row_number() OVER (PARTITION BY usr ORDER BY at DESC, id) = 1",
-    "leaders": "SELECT id, at FROM events ORDER BY at FETCH FIRST 3 ROWS WITH TIES",
-    "flags": "SELECT usr, bit_or(1 << kind), bit_and(kind), bit_xor(id), arg_max(note, at), min_by(lat, at) FROM events GROUP BY 1",
+    "latest": "SELECT usr, id FROM events QUALIFY row_number() OVER (PARTITION BY usr ORDER BY tick DESC, id) = 1",
+    "leaders": "SELECT id, tick FROM events ORDER BY tick FETCH FIRST 3 ROWS WITH TIES",
+    "flags": "SELECT usr, bit_or(1 << kind), bit_and(kind), bit_xor(id), arg_max(note, tick), min_by(lat, tick) FROM events GROUP BY 1",
     "tried": "SELECT id, try_cast(note AS int), pg_input_is_valid(note, 'int'), json_value(to_jsonb(note), '$') FROM events",
     "shown": """SELECT to_char(lat, 'S990D0'), to_number(id::text, '99'),
-        to_char(make_timestamptz(2026, 1, 1 + at, 0, 0, 0, 'Asia/Tokyo'), 'DDth TZ') AS day FROM events""",
+        to_char(make_timestamptz(2026, 1, 1 + tick, 0, 0, 0, 'Asia/Tokyo'), 'DDth TZ') AS day FROM events""",
     "sampled": "SELECT id, note FROM events TABLESAMPLE BERNOULLI (30)",
     "fenced": """SELECT id, earth_distance(ll_to_earth(lat, lon), ll_to_earth(1, 2)) FROM events
         WHERE point(lon, lat) <@ polygon '((0,0),(8,0),(8,8))'""",
@@ -65,30 +65,32 @@ def test_what_postgresql_lacks_gives_duckdbs_rows(cluster):
     duck = duckdb.connect()
     queries = [
         VIEWS["latest"],
-        "SELECT id, rank() OVER w AS place FROM events WHERE id > 5 WINDOW w AS (PARTITION BY usr ORDER BY at) QUALIFY place <= 2",
-        "SELECT id, count(*) OVER (PARTITION BY usr) AS at FROM events QUALIFY at > 10",
+        "SELECT id, rank() OVER w AS place FROM events WHERE id > 5 WINDOW w AS (PARTITION BY usr ORDER BY tick) QUALIFY place <= 2",
+        "SELECT id, count(*) OVER (PARTITION BY usr) AS tick FROM events QUALIFY tick > 10",
         "SELECT usr, count(*) FROM events GROUP BY usr HAVING count(*) > 1 QUALIFY dense_rank() OVER (ORDER BY count(*) DESC) < 3",
-        "SELECT DISTINCT kind FROM events e QUALIFY NOT e.at < max(at) OVER (PARTITION BY usr) ORDER BY 1 LIMIT 4",
-        "SELECT id FROM events QUALIFY (lag(at) OVER (PARTITION BY usr ORDER BY id) IN (SELECT kind FROM events))",
+        "SELECT DISTINCT kind FROM events e QUALIFY NOT e.tick < max(tick) OVER (PARTITION BY usr) ORDER BY 1 LIMIT 4",
+        "SELECT id FROM events QUALIFY (lag(tick) OVER (PARTITION BY usr ORDER BY id) IN (SELECT kind FROM events))",
         "SELECT usr, arg_max(note, id), arg_min(kind, id), max_by(lat, -id), min_by(id, note || ':' || id) FROM events GROUP BY 1",
-        "SELECT usr, arg_max(kind, id) FILTER (WHERE at < 3), arg_max(id, kind * 1000 + id) FROM events GROUP BY ROLLUP (usr)",
+        "SELECT usr, arg_max(kind, id) FILTER (WHERE tick < 3), arg_max(id, kind * 1000 + id) FROM events GROUP BY ROLLUP (usr)",
         "SELECT id, arg_max(note, lat + id / 1024.0) OVER (PARTITION BY usr ORDER BY id ROWS 3 PRECEDING) FROM events",
-        "SELECT count(*), arg_max(id, at) FROM events WHERE id < 0",
-        "SELECT id, try_cast(note AS int), try_cast(id * 100 AS smallint), try_cast('2024-02-' || at * 2 AS date) FROM events",
+        "SELECT count(*), arg_max(id, tick) FROM events WHERE id < 0",
+        "SELECT id, try_cast(note AS int), try_cast(id * 100 AS smallint), try_cast('2024-02-' || tick * 2 AS date) FROM events",
     ]
-    follow_changes(cluster, lambda statement: duck.execute(statement.replace("/ 4.0", "/ 4.0::float8")).fetchall(), queries)
+    follow_changes(
+        cluster, lambda statement: duck.execute(statement.replace("/ 4.0", "/ 4.0::float8")).fetchall(), queries
+    )
 
 
 def test_ties_and_bits_give_postgresqls_rows(cluster, postgres):
     queries = [
         VIEWS["leaders"],
-        "SELECT at FROM events ORDER BY at DESC OFFSET 30 FETCH NEXT 2 ROWS WITH TIES",
+        "SELECT tick FROM events ORDER BY tick DESC OFFSET 30 FETCH NEXT 2 ROWS WITH TIES",
         "SELECT usr, count(*) FROM events GROUP BY 1 ORDER BY 2 DESC FETCH FIRST ROW WITH TIES",
         "SELECT kind FROM events UNION ALL SELECT usr FROM events ORDER BY 1 NULLS FIRST FETCH FIRST 40 ROWS WITH TIES",
-        """SELECT a.id, b.id FROM events a, LATERAL (SELECT id FROM events WHERE usr = a.usr ORDER BY at FETCH FIRST 2 ROWS WITH TIES) b
+        """SELECT a.id, b.id FROM events a, LATERAL (SELECT id FROM events WHERE usr = a.usr ORDER BY tick FETCH FIRST 2 ROWS WITH TIES) b
             WHERE a.id < 30""",
         "SELECT usr, bit_or(1 << kind), bit_and(kind | 8), bit_xor(kind::int2), bit_xor(DISTINCT kind) FROM events GROUP BY 1",
-        "SELECT usr, bit_or(id::int8 << 55), bit_and(-id), bit_xor(id) FILTER (WHERE at = 1) FROM events GROUP BY CUBE (usr)",
+        "SELECT usr, bit_or(id::int8 << 55), bit_and(-id), bit_xor(id) FILTER (WHERE tick = 1) FROM events GROUP BY CUBE (usr)",
         "SELECT id, bit_xor(kind) OVER (ORDER BY id ROWS 2 PRECEDING), bit_and(kind) OVER (PARTITION BY usr) FROM events",
     ]
     with postgres.empty_schema() as theirs:
@@ -99,9 +101,10 @@ def test_the_errors_are_postgresqls(oracle):
     oracle.run(EVENTS, FILL, "CREATE VIEW plain AS SELECT * FROM events")
     for query in [
         "SELECT id FROM events FETCH FIRST 1 ROW WITH TIES",
-        "SELECT id FROM events ORDER BY at FETCH FIRST NULL ROWS WITH TIES",
-        "SELECT id FROM events ORDER BY at FETCH FIRST 0 ROWS WITH TIES",
+        "SELECT id FROM events ORDER BY tick FETCH FIRST NULL ROWS WITH TIES",
+        "SELECT id FROM events ORDER BY tick FETCH FIRST 0 ROWS WITH TIES",
         "SELECT bit_or(lat) FROM events",
+        "SELECT to_char(125, '9.9EEEE'), to_char(125::int8, '9.9EEEE'), make_timestamptz(0, 0, 0, 0, 0, 0, NULL)",
         "SELECT id FROM events TABLESAMPLE SYSTEM (101)",
         "SELECT id FROM events TABLESAMPLE BERNOULLI (NULL)",
         "SELECT id FROM events e TABLESAMPLE BERNOULLI (100) REPEATABLE (1) WHERE e.id < 9",
@@ -114,7 +117,7 @@ def test_the_errors_are_postgresqls(oracle):
 
 def test_qualify_is_planned_as_its_subquery_is(cluster):
     cluster.sql(EVENTS)
-    ranked = "SELECT usr, id, row_number() OVER (PARTITION BY usr ORDER BY at DESC, id) AS place FROM events"
+    ranked = "SELECT usr, id, row_number() OVER (PARTITION BY usr ORDER BY tick DESC, id) AS place FROM events"
     plans = [
         cluster.sql(f"EXPLAIN (COSTS OFF) CREATE MATERIALIZED VIEW v AS {query}")
         for query in [VIEWS["latest"], f"SELECT usr, id FROM ({ranked}) r WHERE place = 1"]
@@ -163,7 +166,9 @@ class EverydayQueries(Queries):
         else:
             call, order = self.pick([("rank", self.order(scope)), ("row_number", self.order(scope, total=True))])
             rank, test = f"{call}() OVER ({self.partition(scope)} ORDER BY {order})", self.pick(["= 1", "<= 2", "> 1"])
-            theirs = f"SELECT {', '.join(names)} FROM (SELECT {values}, {rank} FROM {sql}) q ({', '.join(names)}, place)"
+            theirs = (
+                f"SELECT {', '.join(names)} FROM (SELECT {values}, {rank} FROM {sql}) q ({', '.join(names)}, place)"
+            )
             sql = f"/* only: */SELECT {values} FROM {sql} QUALIFY {rank} {test}/* pg: {theirs} WHERE place {test} */"
         return f"({sql}) {alias} ({', '.join(names)})", [Column(f"{alias}.{a}", b.kind) for a, b in zip(names, scope)]
 
@@ -183,6 +188,7 @@ def test_the_views_outlast_a_kill_and_a_dump(launch):
     original.start()
     patiently(original.sql, "FLUSH")
     restore(copy, dump(original))
+    copy.sql(FILL, CHANGES[0])
     for cluster in original, copy:
         cluster.sql(*CHANGES[1:])
         cluster.await_ready(*VIEWS)
@@ -236,7 +242,12 @@ def test_the_rows_on_which_a_view_fails_are_listed(cluster):
         "CREATE ROLE ana; GRANT SELECT ON rates TO ana",
     )
     listed = sorted(cluster.sql("SHOW FAILING ROWS FROM rates"), key=lambda it: it.row.get("trips.id", 9))
-    assert [(it.sqlstate, it.row.get("trips.id")) for it in listed] == [("22P02", 2), ("22012", 3), ("22P02", 5), ("22012", None)]
+    assert [(it.sqlstate, it.row.get("trips.id")) for it in listed] == [
+        ("22P02", 2),
+        ("22012", 3),
+        ("22P02", 5),
+        ("22012", None),
+    ]
     assert "ten" in listed[0].error and listed[0].row["trips.price"] == "ten" and listed[3].row["trips.truck"] == 3
     assert len(cluster.sql("SHOW FAILING ROWS FROM rates LIMIT 2")) == 2
     assert cluster.sql("SHOW FAILING ROWS FROM ids") == []
@@ -250,7 +261,9 @@ def test_the_rows_on_which_a_view_fails_are_listed(cluster):
 
 def number_template(random):
     if random.random() < 0.2:
-        return "".join(random.choices('9 9 0 , . D G S MI PL SG PR L B FM TH th V RN EEEE x "9" $'.split(), k=random.randrange(7)))
+        return "".join(
+            random.choices('9 9 0 , . D G S MI PL SG PR L B FM TH th V RN EEEE x "9" $'.split(), k=random.randrange(7))
+        )
     whole, fraction = ("".join(random.choices(slots, k=random.randrange(7))) for slots in ["99990,G", "9990"])
     before = random.choice(["", "", "", "S", "MI", "SG", "PL", "L", "$"]) + random.choice(["", "FM"])
     after = random.choice(["", "", "", "S", "MI", "PR", "PL", "th", "EEEE", "V99", " %"])
@@ -260,22 +273,55 @@ def number_template(random):
 def test_random_templates_give_postgresqls_text(cluster, postgres):
     patterns = """YYYY YYY YY Y Y,YYY IYYY IYY IY I BC ad A.D. b.c. CC Q MM Mon MONTH month RM rm WW IW W DDD IDDD DD D ID J Day DY
         HH24 HH12 HH MI SS SSSS SSSSS MS US FF1 FF4 FF6 AM p.m. TZ tz TZH TZM OF FX x T é "at" \\" :""".split()
-    times = ["2024-02-29 23:05:09.123456", "0044-03-15 00:00 BC", "2021-01-03 12:00", "1880-07-01 01:02", "12345-12-31 11:11"]
-    spans = ["27 hours 5 min", "-1 year -2 mons -3 days -04:05:06.7", "0", "14 mons 40 days 0.5 s", "3 years", "-100 hours"]
-    numbers = "0 1 -1 0.5 -0.05 12 113 1234.5678 -1234.5 99.995 485 3999.5 1e7 -0.001 123456789.125 NaN Infinity".split()
+    times = [
+        "2024-02-29 23:05:09.123456",
+        "0044-03-15 00:00 BC",
+        "2021-01-03 12:00",
+        "1880-07-01 01:02",
+        "12345-12-31 11:11",
+    ]
+    spans = [
+        "27 hours 5 min",
+        "-1 year -2 mons -3 days -04:05:06.7",
+        "0",
+        "14 mons 40 days 0.5 s",
+        "3 years",
+        "-100 hours",
+    ]
+    numbers = (
+        "0 1 -1 0.5 -0.05 12 113 1234.5678 -1234.5 99.995 485 3999.5 1e7 -0.001 123456789.125 NaN Infinity".split()
+    )
     random, differences, refusals = Random(1), [], 0
     with cluster.connect() as ours, postgres.empty_schema() as theirs:
         for count in range(4000):
             if count % 1000 == 0:
                 for connection in ours, theirs:
-                    connection.execute(f"SET TimeZone = '{['UTC', 'Asia/Kolkata', 'America/New_York', 'UTC'][count // 1000]}'")
-            fields = (random.choice(["", "", "FM", "TM"]) + it + random.choice(["", "", "", "th", "TH"]) for it in random.sample(patterns, 3))
-            time = random.choice([f"{it} '{random.choice(times)}'" for it in ["timestamp", "timestamptz"]] + [f"interval '{random.choice(spans)}'"])
-            number, template = f"'{random.choice(numbers)}'::{random.choice(['numeric', 'float8', 'real'])}", quote(number_template(random))
+                    connection.execute(
+                        f"SET TimeZone = '{['UTC', 'Asia/Kolkata', 'America/New_York', 'UTC'][count // 1000]}'"
+                    )
+            fields = (
+                random.choice(["", "", "FM", "TM"]) + it + random.choice(["", "", "", "th", "TH"])
+                for it in random.sample(patterns, 3)
+            )
+            time = random.choice(
+                [f"{it} '{random.choice(times)}'" for it in ["timestamp", "timestamptz"]]
+                + [f"interval '{random.choice(spans)}'"]
+            )
+            number, template = (
+                f"'{random.choice(numbers)}'::{random.choice(['numeric', 'float8', 'real'])}",
+                quote(number_template(random)),
+            )
             written = f"to_char({number}, {template})"
             text = ask(theirs, f"SELECT {written}")
             text = "1,200.50" if isinstance(text, str) or random.random() < 0.2 else text[1][0][0].decode()
-            call = random.choice([written, written, f"to_number({quote(text)}, {template})", f"to_char({time}, {quote(' '.join(fields))})"])
+            call = random.choice(
+                [
+                    written,
+                    written,
+                    f"to_number({quote(text)}, {template})",
+                    f"to_char({time}, {quote(' '.join(fields))})",
+                ]
+            )
             answers = [ask(it, f"SELECT {call}") for it in (ours, theirs)]
             refusals += answers[0] == "0A000" != answers[1]
             differences += [(call, *answers)] * (answers[0] not in ("0A000", answers[1]))
@@ -289,13 +335,24 @@ def test_an_instant_is_made_in_a_zone(oracle):
         oracle.same(f"SELECT extract(epoch FROM {call}) FROM generate_series(7, 30) n")
 
 
+def test_a_zone_of_no_offset_may_be_set_as_an_interval(cluster):
+    assert cluster.sql(
+        "SET TimeZone = 'Asia/Tokyo'", "SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE", "SHOW TimeZone"
+    ) == [("UTC",)]
+    with refused("0A000", "Area/City"):
+        cluster.sql("SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE")
+
+
 def test_a_sample_has_its_share_of_the_rows(cluster):
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t SELECT 1 FROM generate_series(1, 20000)", EVENTS, FILL)
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t TABLESAMPLE SYSTEM (25)")
     # The bounds are over ten standard deviations away.
     for read in "v", "(SELECT count(*) FROM t TABLESAMPLE SYSTEM (25)) s":
         assert 4300 < cluster.value(f"SELECT * FROM {read}") < 5700
-    samples = [cluster.sql(f"SELECT id FROM events TABLESAMPLE BERNOULLI (50) REPEATABLE ({it}) ORDER BY 1") for it in (1, 1, 2)]
+    samples = [
+        cluster.sql(f"SELECT id FROM events TABLESAMPLE BERNOULLI (50) REPEATABLE ({it}) ORDER BY 1")
+        for it in (1, 1, 2)
+    ]
     assert samples[0] == samples[1] != samples[2]
     cluster.sql("UPDATE t SET n = 2", "DELETE FROM t")
     assert cluster.value("SELECT * FROM v") == 0
@@ -307,13 +364,18 @@ def test_explain_analyze_runs_a_query(cluster):
     assert plan == [line for [line] in cluster.sql("EXPLAIN SELECT usr, count(*) FROM events GROUP BY 1")]
     assert rows == "Rows: 12" and re.fullmatch(r"Execution Time: [\d.]+ ms", time)
     with refused("22012"):
-        cluster.sql("EXPLAIN ANALYZE SELECT 1 / at FROM events")
+        cluster.sql("EXPLAIN ANALYZE SELECT 1 / tick FROM events")
 
 
 def test_geofences_are_postgresqls(oracle):
     random = Random(1)
     corners = lambda: [f"{random.randrange(11)},{random.randrange(11)}" for _ in range(random.randrange(1, 8))]  # noqa: E731
-    forms = [lambda it: f"(({'), ('.join(it)}))", lambda it: f"({'),('.join(it)})", lambda it: f"({','.join(it)})", ",".join]
+    forms = [
+        lambda it: f"(({'), ('.join(it)}))",
+        lambda it: f"({'),('.join(it)})",
+        lambda it: f"({','.join(it)})",
+        ",".join,
+    ]
     zones = ", ".join(f"({id}, '{random.choice(forms)(corners())}')" for id in range(40))
     oracle.run(EVENTS, FILL, "CREATE TABLE zones (zone int, shape text)", f"INSERT INTO zones VALUES {zones}")
     oracle.postgres.execute("CREATE EXTENSION IF NOT EXISTS earthdistance CASCADE")
@@ -330,17 +392,26 @@ def test_other_engines_syntax_is_refused_with_what_works(cluster):
     cluster.sql(EVENTS)
     for statement, advice in [
         ("CREATE TABLE w (ts timestamptz, WATERMARK FOR ts AS ts - interval '5 minutes')", "leave it out"),
-        ("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM events GROUP BY usr EMIT ON WINDOW CLOSE", "window_end < now"),
+        (
+            "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM events GROUP BY usr EMIT ON WINDOW CLOSE",
+            "window_end < now",
+        ),
         ("CREATE MATERIALIZED VIEW v AS SELECT id FROM events EMIT CHANGES", "SUBSCRIBE"),
         ("SELECT 1 FROM events a LEFT JOIN events FOR SYSTEM_TIME AS OF proctime() ON true", "ASOF JOIN"),
-        ("SELECT last_value(lat ORDER BY at) FROM events", "arg_max"),
+        ("SELECT last_value(lat ORDER BY tick) FROM events", "arg_max"),
         ("SELECT approx_percentile(0.9, 0.01) WITHIN GROUP (ORDER BY lat) FROM events", "percentile_cont"),
-        ("SELECT first_value(at) OVER (ORDER BY at SESSION WITH GAP interval '45 minutes') FROM events", "lag"),
-        ("SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(at), INTERVAL '1' HOUR))", "TUMBLE(relation"),
-        ("SELECT 1 FROM TABLE(SESSION(TABLE events PARTITION BY usr, DESCRIPTOR(at), INTERVAL '1' HOUR))", "lag"),
-        ("SELECT * FROM events MATCH_RECOGNIZE (ORDER BY at MEASURES first(a.at) AS t PATTERN (a{3,}) DEFINE a AS a.at = 0)", "lag"),
-        ("SELECT 1 FROM events WHERE mz_now() <= at", "write now"),
-        ("SELECT ST_DWithin(ST_MakePoint(lon, lat)::geography, ST_MakePoint(1, 2)::geography, 500) FROM events", "earth_distance"),
+        ("SELECT first_value(tick) OVER (ORDER BY tick SESSION WITH GAP interval '45 minutes') FROM events", "lag"),
+        ("SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(tick), INTERVAL '1' HOUR))", "TUMBLE(relation"),
+        ("SELECT 1 FROM TABLE(SESSION(TABLE events PARTITION BY usr, DESCRIPTOR(tick), INTERVAL '1' HOUR))", "lag"),
+        (
+            "SELECT * FROM events MATCH_RECOGNIZE (ORDER BY tick MEASURES first(a.tick) AS t PATTERN (a{3,}) DEFINE a AS a.tick = 0)",
+            "lag",
+        ),
+        ("SELECT 1 FROM events WHERE mz_now() <= tick", "write now"),
+        (
+            "SELECT ST_DWithin(ST_MakePoint(lon, lat)::geography, ST_MakePoint(1, 2)::geography, 500) FROM events",
+            "earth_distance",
+        ),
         ("SELECT * FROM read_parquet('a.parquet')", "COPY"),
         ("SELECT json_value('1', '$' DEFAULT 2 ON EMPTY)", "coalesce"),
     ]:

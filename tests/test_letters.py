@@ -136,9 +136,24 @@ def test_every_function_of_text_passes_on_its_arguments_collations(oracle):
         AND proargtypes::oid[] <@ '{20,21,23,25,1009,2276,2277,2283,5077,5078}' ORDER BY 1"""
     forms = [form for [form] in oracle.postgres.execute(listed) if "{}" in form]
     forms += ["nullif({}, {})", "coalesce({}, {})", "least({}, {})", "{} || {}", "{} < {}", "{} LIKE {}", "{} ILIKE {}"]
-    forms += ["{} ~ {}", "{} IN ({}, 'a')", "CASE WHEN true THEN {} ELSE {} END", "CASE {} WHEN '' THEN 'a' ELSE {} END"]
-    forms += ["NULL || {} || {}", "string_agg({}, ',' ORDER BY {})", "lag({}, 0) OVER (ORDER BY {})", "(SELECT {} || {})"]
-    forms += ["lag({}, 1, {}) OVER ()", "{} || (SELECT {} COLLATE \"default\")", "position({} IN {})", "(ARRAY[{}, {}])[1]"]
+    forms += [
+        "{} ~ {}",
+        "{} IN ({}, 'a')",
+        "CASE WHEN true THEN {} ELSE {} END",
+        "CASE {} WHEN '' THEN 'a' ELSE {} END",
+    ]
+    forms += [
+        "NULL || {} || {}",
+        "string_agg({}, ',' ORDER BY {})",
+        "lag({}, 0) OVER (ORDER BY {})",
+        "(SELECT {} || {})",
+    ]
+    forms += [
+        "lag({}, 1, {}) OVER ()",
+        '{} || (SELECT {} COLLATE "default")',
+        "position({} IN {})",
+        "(ARRAY[{}, {}])[1]",
+    ]
     compared, differences = 0, []
     with oracle.cluster.connect() as connection:
         for form, other in itertools.product(forms, "wu"):
@@ -148,14 +163,16 @@ def test_every_function_of_text_passes_on_its_arguments_collations(oracle):
                 ours, theirs = outcome(connection, query), outcome(oracle.postgres, query)
                 if ours.sqlstate in (None, "42P21", "42P22") and theirs.sqlstate in (None, "42P21", "42P22"):
                     compared += 1
-                    differences += [(call, ours.sqlstate or ours.rows, theirs.sqlstate or theirs.rows)] * (ours != theirs)
+                    differences += [(call, ours.sqlstate or ours.rows, theirs.sqlstate or theirs.rows)] * (
+                        ours != theirs
+                    )
     assert compared > 300 and not differences, "\n".join(map(str, differences))
 
 
 def test_columns_in_two_collations_meet_only_where_postgresql_lets_them(oracle):
     fill_collated(oracle.run)
     for statement in [
-        "SELECT c || u, length(c || u), upper((c || u) COLLATE \"C\") FROM t",
+        'SELECT c || u, length(c || u), upper((c || u) COLLATE "C") FROM t',
         "SELECT upper(nullif(w, c)), upper(md5(c) || 'é') FROM t GROUP BY nullif(w, c), c",
         "SELECT id FROM t ORDER BY c || u",
         "SELECT count(*) FROM t GROUP BY c || u",

@@ -11,7 +11,7 @@
 
 use std::mem;
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments};
+use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments};
 use seamline_core::Result;
 
 use super::Binder;
@@ -62,6 +62,15 @@ impl Derivation {
             implicit => implicit,
         }
     }
+
+    /// That of a subquery as a value.
+    fn of_subquery(self) -> Self {
+        if self == Self::Conflict { self } else { self.of_column() }
+    }
+}
+
+fn is_named(call: &ast::Function, test: impl Fn(&str) -> bool) -> bool {
+    call.name.0.last().and_then(|it| it.as_ident()).is_some_and(|name| test(&fold(name)))
 }
 
 /// The operands that have a say in an expression's collation, unless all do. Those of `OVER` and `ORDER BY` have none.
@@ -70,6 +79,8 @@ fn deciding(expr: &Expr) -> Option<Vec<&Expr>> {
         Expr::Case { conditions, else_result, .. } => {
             Some(conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).collect())
         }
+        // It gives no text in PostgreSQL.
+        Expr::Function(call) if is_named(call, |name| name == "pg_typeof") => Some(Vec::new()),
         Expr::Function(call) if let FunctionArguments::List(list) = &call.args => {
             Some(arguments(&list.args).ok()?.into_iter().chain(call.within_group.iter().map(|it| &it.expr)).collect())
         }
@@ -80,7 +91,7 @@ fn deciding(expr: &Expr) -> Option<Vec<&Expr>> {
 /// Whether it fails without a collation. Comparisons are checked where their operands are paired.
 fn needs_a_collation(expr: &Expr) -> bool {
     match expr {
-        Expr::Function(call) => call.name.0.last().and_then(|it| it.as_ident()).map(fold).is_some_and(|name| {
+        Expr::Function(call) => is_named(call, |name| {
             name.starts_with("regexp_") || NEED_A_COLLATION.split_whitespace().any(|own| own == name)
         }),
         Expr::BinaryOp { op, .. } => matches!(op.to_string().trim_start_matches('!'), "~" | "~*" | "~~*" | "^@"),
@@ -123,12 +134,13 @@ impl Binder<'_> {
         let derived = match expr {
             _ if !self.in_c.ctypes.has_collate => return Ok(value),
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Collate { .. } => return Ok(value),
+            Expr::CompoundFieldAccess { .. } => return Ok(value),
             Expr::Exists { .. } | Expr::InSubquery { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } => {
                 return Ok(value);
             }
-            Expr::Subquery(_) => self.derivation([&value]).map(Derivation::of_column),
+            Expr::Subquery(_) => self.derivation([&value]).map(Derivation::of_subquery),
             Expr::Function(call) if matches!(call.args, FunctionArguments::Subquery(_)) => {
-                self.derivation([&value]).map(Derivation::of_column)
+                self.derivation([&value]).map(Derivation::of_subquery)
             }
             _ => {
                 if let Some(deciding) = deciding(expr) {

@@ -99,7 +99,11 @@ impl Reader<'_> {
         } else if self.eat("set") {
             let local = !self.eat("session") && self.eat("local");
             let name = self.setting()?;
-            let value = if name == "search_path" { self.assigned_as(super::quote)? } else { self.assigned()? };
+            let value = match name.as_str() {
+                "search_path" => self.assigned_as(super::quote)?,
+                "timezone" if self.eat("interval") => Some(self.zone_of_interval()?),
+                _ => self.assigned()?,
+            };
             ("SET", Control::Set { name, value, local })
         } else if self.eat("reset all") {
             ("RESET", Control::ResetAll)
@@ -145,6 +149,14 @@ impl Reader<'_> {
                 return mode;
             }
         }
+    }
+
+    /// What follows `SET TIME ZONE INTERVAL`, which Sequelize sends with an offset of 0 when it connects.
+    fn zone_of_interval(&mut self) -> Result<String> {
+        let offset = self.value()?;
+        let _ = self.eat("hour to minute") || self.eat("hour");
+        let is_zero = offset.contains('0') && offset.trim_start_matches(['+', '-']).chars().all(|c| "0:".contains(c));
+        Ok(if is_zero { "UTC".into() } else { offset })
     }
 
     fn setting(&mut self) -> Result<String> {

@@ -35,7 +35,7 @@ pub fn mark_clauses(tokens: &mut [TokenWithSpan]) {
 fn ends_clause(last: [&Token; 2]) -> bool {
     let takes_a_name = matches!(
         keyword(last[1]),
-        AS | BETWEEN | ESCAPE | ILIKE | JOIN | LATERAL | LIKE | LIMIT | OFFSET | OVER | TO | WINDOW
+        AS | BETWEEN | ESCAPE | ILIKE | JOIN | LATERAL | LIKE | LIMIT | OFFSET | OVER | RETURNING | TO | WINDOW
     );
     let takes_a_zone = last.map(keyword) == [TIME, ZONE];
     ends_operand(last) && (*last[0] == Token::Period || !takes_a_name && !takes_a_zone)
@@ -46,17 +46,14 @@ fn starts_expression(tokens: &[TokenWithSpan]) -> bool {
     let mut tokens = tokens.iter().map(|it| &it.token);
     match tokens.next() {
         // An alias's columns.
-        Some(Token::LParen) => {
-            let is_listed = |it: &&Token| matches!(it, Token::Word(_) | Token::Comma) && keyword(it) != IS;
-            tokens.find(|it| !is_listed(it)) != Some(&Token::RParen)
-        }
+        Some(Token::LParen) => tokens.skip(1).step_by(2).find(|it| **it != Token::Comma) != Some(&Token::RParen),
         Some(Token::Word(word)) => match word.keyword {
             LEFT | RIGHT => tokens.next() == Some(&Token::LParen),
             CROSS | FULL | GLOBAL | INNER | JOIN | NATURAL | ON | TABLESAMPLE | USING | WITH => false,
             EXCEPT | FETCH | FOR | GROUP | HAVING | INTERSECT | LIMIT | OFFSET | ORDER | UNION | WHERE | WINDOW => {
                 false
             }
-            RETURNING => false,
+            FROM | RETURNING => false,
             _ => !(word.value.eq_ignore_ascii_case("qualify") && starts_with_word(tokens.next())),
         },
         next => matches!(next, Some(Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_))),

@@ -8,8 +8,9 @@ use crate::value::{Foreign, Rounding, Type};
 const MAKE_TIME: &str = "CASE make_timestamp(2000, 1, 1, a, b, c) WHEN '2000-01-02' THEN '24:00' \
                          ELSE make_timestamp(2000, 1, 1, a, b, c)::time END";
 /// An offset such as `+05:30` is east of UTC here, unlike after `AT TIME ZONE`.
-const MAKE_TIMESTAMP_IN_ZONE: &str = "timezone(regexp_replace(g, '^[+-](0?[0-9]|1[0-5])(:[0-5][0-9])?$', 'UTC'), \
-    make_timestamp(a, b, c, d, e, f)) - CASE WHEN g ~ '^[+-][0-9]+$' THEN g || ':00' WHEN g ~ '^[+-]' THEN g ELSE '0' END::interval";
+const MAKE_TIMESTAMP_IN_ZONE: &str = "CASE WHEN g IS NOT NULL THEN \
+    timezone(regexp_replace(g, '^[+-](0?[0-9]|1[0-5])(:[0-5][0-9])?$', 'UTC'), \
+    make_timestamp(a, b, c, d, e, f)) - CASE WHEN g ~ '^[+-][0-9]+$' THEN g || ':00' WHEN g ~ '^[+-]' THEN g ELSE '0' END::interval END";
 /// Each period may be given from either end. One with a NULL is known only to begin at its other end.
 const OVERLAPS: &str = "CASE WHEN least(a, b) > least(c, d) AND least(a, b) < greatest(c, d) \
                         OR least(c, d) > least(a, b) AND least(c, d) < greatest(a, b) THEN true \
@@ -140,7 +141,7 @@ fn scalars(name: &str) -> Vec<Signature> {
         "to_date" => vec![Signature::new(&[Text, Text], Date, Function::Templates(Templates::Read))],
         "to_char" => {
             let write = |ty| Signature::new(&[ty, Text], Text, Function::Templates(Templates::Write));
-            [Timestamp, TimestampTz, Interval, Numeric, Real, Double].map(write).into()
+            [Timestamp, TimestampTz, Interval, Int, Numeric, Real, Double].map(write).into()
         }
         "to_number" => vec![Signature::new(&[Text, Text], Numeric, Function::Templates(Templates::ReadNumber))],
         "age" => stamps.map(|ty| time(&[ty, ty], Interval, Calendar::Age)).into(),
@@ -299,7 +300,7 @@ fn shorthands(name: &str) -> Vec<Signature> {
         "quote_ident" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%I', a) END"),
         "quote_literal" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%L', a) END"),
         "quote_nullable" => of(&[&[Text]], "format('%L', a)"),
-        "to_char" => of(&[&[Int, Text], &[BigInt, Text]], "to_char(a::numeric, b)"),
+        "to_char" => of(&[&[BigInt, Text]], "to_char(a::numeric, b)"),
         "date_part" => of(&[&[Text, Date]], "date_part(a, b::timestamp)"),
         "isfinite" => of(&[&[Date], &[Timestamp], &[TimestampTz], &[Interval]], "a = a"),
         // A unit below a day keeps to the offset that its instant had.

@@ -1,16 +1,17 @@
 //! `TABLESAMPLE`, as a filter that keeps each row with the same chance. Rows are stored in no pages, so `SYSTEM` is `BERNOULLI`.
 //!
 //! A one-off read draws anew each time. With `REPEATABLE`, and in a view, a row's fate is a hash of the seed and its key, so a
-//! change to a row finds it as its insertion did. Without a key, it is a hash of all its values.
+//! change to a row finds it as its insertion did. Without a key, all its values and its number among equal rows stand for one.
 
 use datafusion::sql::sqlparser::ast::{ObjectName, TableSample, TableSampleKind, TableSampleMethod};
 use seamline_core::catalog::Kind;
+use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::Table;
 use crate::bind::{Binder, Clause};
 use crate::error::{refuse, unsupported};
-use crate::rel::{Rel, Source};
+use crate::rel::Window;
 use crate::scalar::{Bytes, Comparison, Function, Scalar, Strings};
 use crate::value::Type;
 
@@ -26,27 +27,34 @@ impl Binder<'_> {
         let is_plain_view =
             found.is_some_and(|(_, it)| matches!(&it.kind, Kind::PlainView(sql) if !sql.is_materialized));
         refuse([(is_cte || is_plain_view, "TABLESAMPLE of anything but a table or a materialized view")])?;
-        let table = self.relation(name, has_alias)?;
-        let is_repeatable = sample.seed.is_some() || self.references.is_some() || self.is_stored;
-        let test = match share {
-            1.0 => return Ok(table),
-            _ if !is_repeatable => Scalar::random(&mut self.ids, Type::Double)
-                .compare(Comparison::Less, Scalar::literal(Type::Double, share)),
-            _ => {
-                let text = |text: &str| Scalar::literal(Type::Text, text);
-                let seed = sample.seed.as_ref().and_then(|seed| seed.value.to_string().parse::<f64>().ok());
-                let mut parts = vec![text(","), text(&seed.unwrap_or_default().to_string())];
-                for value in identity(&table) {
-                    self.mention(&value);
-                    parts.push(value.cast(Type::Text));
-                }
-                let joined = Scalar::call(Function::Strings(Strings::Join), parts, Type::Text);
-                let bytes = Scalar::call(Function::Bytes(Bytes::OfText), vec![joined, text("UTF8")], Type::Bytea);
-                let hash = Scalar::call(Function::Bytes(Bytes::Md5), vec![bytes], Type::Text).or_null();
-                hash.compare(Comparison::Less, text(&format!("{:016x}", (share * 2f64.powi(64)) as u64)))
-            }
-        };
-        Ok(Table { rel: table.rel.filter(vec![test]), ..table })
+        let keyed = self.scope().keys.len();
+        let Table { mut rel, columns } = self.relation(name, has_alias)?;
+        if share == 1.0 {
+            return Ok(Table { rel, columns });
+        } else if sample.seed.is_none() && self.references.is_none() && !self.is_stored {
+            let draw = Scalar::random(&mut self.ids, Type::Double);
+            let test = draw.compare(Comparison::Less, Scalar::literal(Type::Double, share));
+            return Ok(Table { rel: rel.filter(vec![test]), columns });
+        }
+
+        let key = self.scope().keys.get(keyed).map(|(key, _)| key.clone());
+        let vars = columns.iter().map(|it| it.var).filter(|var| key.as_ref().is_none_or(|key| key.contains(&var.id)));
+        let mut identity = Vec::from_iter(vars.map(Scalar::from));
+        identity.iter().for_each(|value| self.mention(value));
+        if key.is_none() {
+            let copy = self.ids.var(Type::BigInt);
+            rel = rel.windows(vec![(copy, Window::rank(Ranking::RowNumber, identity.clone(), Vec::new()))]);
+            identity.push(copy.into());
+        }
+        let text = |text: &str| Scalar::literal(Type::Text, text);
+        let seed = sample.seed.as_ref().and_then(|seed| seed.value.to_string().parse::<f64>().ok());
+        let parts = [text(","), text(&seed.unwrap_or_default().to_string())].into_iter();
+        let parts = parts.chain(identity.into_iter().map(|value| value.cast(Type::Text).or_else(text(""))));
+        let joined = Scalar::call(Function::Strings(Strings::Join), parts.collect(), Type::Text);
+        let bytes = Scalar::call(Function::Bytes(Bytes::OfText), vec![joined, text("UTF8")], Type::Bytea);
+        let hash = Scalar::call(Function::Bytes(Bytes::Md5), vec![bytes], Type::Text).or_null();
+        let test = hash.compare(Comparison::Less, text(&format!("{:016x}", (share * 2f64.powi(64)) as u64)));
+        Ok(Table { rel: rel.filter(vec![test]), columns })
     }
 
     /// The share of rows to keep, from 0 to 1.
@@ -65,15 +73,5 @@ impl Binder<'_> {
         let percent = percent.and_then(|it| it.parse().ok()).or(self.describing.then_some(0.0));
         let invalid = || INVALID_SAMPLE_SIZE.error("sample percentage must be between 0 and 100");
         percent.filter(|it| (0.0..=100.0).contains(it)).map(|it: f64| it / 100.0).ok_or_else(invalid)
-    }
-}
-
-/// The values that tell a relation's rows apart, as far as any do.
-fn identity(table: &Table) -> Vec<Scalar> {
-    match &table.rel {
-        Rel::Scan(Source::Relation(_, relation), columns) if !relation.key().is_empty() => {
-            relation.key().iter().map(|&index| columns[index].0.into()).collect()
-        }
-        _ => table.vars().into_iter().map(Scalar::from).collect(),
     }
 }

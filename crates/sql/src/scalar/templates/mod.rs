@@ -35,6 +35,7 @@ impl Templates {
     pub(super) fn apply(self, first: Type, rows: Rows) -> Result<ArrayRef> {
         match (self, first) {
             (Self::Write, Type::Numeric) => by_template(rows, |it: Numeric, by| by.write(Number::Exact(it)).map(Some)),
+            (Self::Write, Type::Int) => by_template(rows, |it: i32, by| by.write_integer(it).map(Some)),
             (Self::Write, Type::Double) => by_template(rows, |it: f64, by| by.write(Number::Double(it)).map(Some)),
             (Self::Write, Type::Real) => by_template(rows, |it: f32, by| by.write(Number::Real(it)).map(Some)),
             (Self::Write, Type::Interval) => write_time::write_intervals(rows),

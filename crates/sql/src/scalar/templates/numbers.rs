@@ -131,6 +131,15 @@ impl<'a> Template<'a> {
         Ok(out)
     }
 
+    /// `EEEE` rounds an `int` as it does a float.
+    pub fn write_integer(&self, number: i32) -> Result<String> {
+        self.write(if self.is_scientific {
+            Number::Double(number.into())
+        } else {
+            Number::Exact(Numeric::new(number, 0))
+        })
+    }
+
     /// A number's text, and the digits that it has after the point. A float has no more than it holds.
     fn printed(&self, number: Number) -> Result<(String, usize)> {
         let (value, precision) = match number {
