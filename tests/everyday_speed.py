@@ -1,8 +1,11 @@
-"""Times views of everyday constructs against DuckDB: `SEAMLINE=target/release/seamline python tests/everyday_speed.py [pattern]`.
+"""Times views of everyday constructs against DuckDB, over 3M rows.
 
-For each it prints the time to ready over 3M rows, and the processor time of all nodes for one changed row beyond what that costs with no view.
+    SEAMLINE=target/release/seamline python tests/everyday_speed.py [pattern]
+
+It prints the time to ready, and what one changed row costs beyond its cost with no view, in wall and processor time.
 """
 
+import itertools
 import re
 import sys
 import time
@@ -73,8 +76,8 @@ def main(pattern: str) -> None:
             ]:
                 run()
                 times.append(time.monotonic())
-            duckdb_s, read_s, ready_s = (end - start for start, end in zip(times, times[1:]))
-            wall_ms, cpu_ms = (own - base for own, base in zip(change_ms(cluster), bare))
+            duckdb_s, read_s, ready_s = (end - start for start, end in itertools.pairwise(times))
+            wall_ms, cpu_ms = (own - base for own, base in zip(change_ms(cluster), bare, strict=True))
             print(f"{duckdb_s=:.2f} {read_s=:.2f} {ready_s=:.2f} {wall_ms=:.0f} {cpu_ms=:.0f} {query[:70]}", flush=True)
             cluster.sql("DROP MATERIALIZED VIEW v")
 

@@ -18,8 +18,9 @@ from harness.dumps import dump, restore
 from harness.oracle import Oracle
 
 EVENTS = """CREATE TABLE events (id int PRIMARY KEY, usr int, kind int, tick int, note text, lat float8, lon float8)"""
-FILL = """INSERT INTO events SELECT n, n * n % 23, nullif(n * 7 % 11, 3), n * 13 % 17, CASE WHEN n % 3 = 0 THEN 'x' ELSE '' END || n % 50,
-    n * 3 % 41 / 4.0, n * 5 % 37 / 4.0 FROM generate_series(1, 400) AS numbers (n)"""
+FILL = """INSERT INTO events SELECT n, n * n % 23, nullif(n * 7 % 11, 3), n * 13 % 17,
+    CASE WHEN n % 3 = 0 THEN 'x' ELSE '' END || n % 50, n * 3 % 41 / 4.0, n * 5 % 37 / 4.0
+    FROM generate_series(1, 400) AS numbers (n)"""
 CHANGES = [
     "DELETE FROM events WHERE id % 3 = 1",
     "UPDATE events SET tick = tick + 5, kind = -kind, note = 'y' WHERE id % 7 = 0",
@@ -29,8 +30,10 @@ CHANGES = [
 VIEWS = {
     "latest": "SELECT usr, id FROM events QUALIFY row_number() OVER (PARTITION BY usr ORDER BY tick DESC, id) = 1",
     "leaders": "SELECT id, tick FROM events ORDER BY tick FETCH FIRST 3 ROWS WITH TIES",
-    "flags": "SELECT usr, bit_or(1 << kind), bit_and(kind), bit_xor(id), arg_max(note, tick), min_by(lat, tick) FROM events GROUP BY 1",
-    "tried": "SELECT id, try_cast(note AS int), pg_input_is_valid(note, 'int'), json_value(to_jsonb(note), '$') FROM events",
+    "flags": """SELECT usr, bit_or(1 << kind),
+        bit_and(kind), bit_xor(id), arg_max(note, tick), min_by(lat, tick) FROM events GROUP BY 1""",
+    "tried": """SELECT id,
+        try_cast(note AS int), pg_input_is_valid(note, 'int'), json_value(to_jsonb(note), '$') FROM events""",
     "shown": """SELECT to_char(lat, 'S990D0'), to_number(id::text, '99'),
         to_char(make_timestamptz(2026, 1, 1 + tick, 0, 0, 0, 'Asia/Tokyo'), 'DDth TZ') AS day FROM events""",
     "sampled": "SELECT id, note FROM events TABLESAMPLE BERNOULLI (30)",
@@ -65,16 +68,21 @@ def test_what_postgresql_lacks_gives_duckdbs_rows(cluster):
     duck = duckdb.connect()
     queries = [
         VIEWS["latest"],
-        "SELECT id, rank() OVER w AS place FROM events WHERE id > 5 WINDOW w AS (PARTITION BY usr ORDER BY tick) QUALIFY place <= 2",
+        """SELECT id, rank() OVER w AS place
+            FROM events WHERE id > 5 WINDOW w AS (PARTITION BY usr ORDER BY tick) QUALIFY place <= 2""",
         "SELECT id, count(*) OVER (PARTITION BY usr) AS tick FROM events QUALIFY tick > 10",
-        "SELECT usr, count(*) FROM events GROUP BY usr HAVING count(*) > 1 QUALIFY dense_rank() OVER (ORDER BY count(*) DESC) < 3",
+        """SELECT usr, count(*) FROM events GROUP BY usr HAVING count(*) > 1
+            QUALIFY dense_rank() OVER (ORDER BY count(*) DESC) < 3""",
         "SELECT DISTINCT kind FROM events e QUALIFY NOT e.tick < max(tick) OVER (PARTITION BY usr) ORDER BY 1 LIMIT 4",
         "SELECT id FROM events QUALIFY (lag(tick) OVER (PARTITION BY usr ORDER BY id) IN (SELECT kind FROM events))",
-        "SELECT usr, arg_max(note, id), arg_min(kind, id), max_by(lat, -id), min_by(id, note || ':' || id) FROM events GROUP BY 1",
-        "SELECT usr, arg_max(kind, id) FILTER (WHERE tick < 3), arg_max(id, kind * 1000 + id) FROM events GROUP BY ROLLUP (usr)",
+        """SELECT usr, arg_max(note, id), arg_min(kind, id), max_by(lat, -id), min_by(id, note || ':' || id)
+            FROM events GROUP BY 1""",
+        """SELECT usr, arg_max(kind, id) FILTER (WHERE tick < 3), arg_max(id, kind * 1000 + id)
+            FROM events GROUP BY ROLLUP (usr)""",
         "SELECT id, arg_max(note, lat + id / 1024.0) OVER (PARTITION BY usr ORDER BY id ROWS 3 PRECEDING) FROM events",
         "SELECT count(*), arg_max(id, tick) FROM events WHERE id < 0",
-        "SELECT id, try_cast(note AS int), try_cast(id * 100 AS smallint), try_cast('2024-02-' || tick * 2 AS date) FROM events",
+        """SELECT id, try_cast(note AS int), try_cast(id * 100 AS smallint),
+            try_cast('2024-02-' || tick * 2 AS date) FROM events""",
     ]
     follow_changes(
         cluster, lambda statement: duck.execute(statement.replace("/ 4.0", "/ 4.0::float8")).fetchall(), queries
@@ -87,11 +95,14 @@ def test_ties_and_bits_give_postgresqls_rows(cluster, postgres):
         "SELECT tick FROM events ORDER BY tick DESC OFFSET 30 FETCH NEXT 2 ROWS WITH TIES",
         "SELECT usr, count(*) FROM events GROUP BY 1 ORDER BY 2 DESC FETCH FIRST ROW WITH TIES",
         "SELECT kind FROM events UNION ALL SELECT usr FROM events ORDER BY 1 NULLS FIRST FETCH FIRST 40 ROWS WITH TIES",
-        """SELECT a.id, b.id FROM events a, LATERAL (SELECT id FROM events WHERE usr = a.usr ORDER BY tick FETCH FIRST 2 ROWS WITH TIES) b
-            WHERE a.id < 30""",
-        "SELECT usr, bit_or(1 << kind), bit_and(kind | 8), bit_xor(kind::int2), bit_xor(DISTINCT kind) FROM events GROUP BY 1",
-        "SELECT usr, bit_or(id::int8 << 55), bit_and(-id), bit_xor(id) FILTER (WHERE tick = 1) FROM events GROUP BY CUBE (usr)",
-        "SELECT id, bit_xor(kind) OVER (ORDER BY id ROWS 2 PRECEDING), bit_and(kind) OVER (PARTITION BY usr) FROM events",
+        """SELECT a.id, b.id FROM events a, LATERAL
+            (SELECT id FROM events WHERE usr = a.usr ORDER BY tick FETCH FIRST 2 ROWS WITH TIES) b WHERE a.id < 30""",
+        """SELECT usr, bit_or(1 << kind), bit_and(kind | 8), bit_xor(kind::int2), bit_xor(DISTINCT kind)
+            FROM events GROUP BY 1""",
+        """SELECT usr, bit_or(id::int8 << 55), bit_and(-id), bit_xor(id) FILTER (WHERE tick = 1)
+            FROM events GROUP BY CUBE (usr)""",
+        """SELECT id, bit_xor(kind) OVER (ORDER BY id ROWS 2 PRECEDING), bit_and(kind) OVER (PARTITION BY usr)
+            FROM events""",
     ]
     with postgres.empty_schema() as theirs:
         follow_changes(cluster, lambda it: (rows := theirs.execute(it)).description and rows.fetchall(), queries)
@@ -132,7 +143,8 @@ def test_qualify_is_still_a_name(oracle):
     oracle.run(
         "SELECT qualify FROM qualify qualify WHERE qualify = 1 AND qualify IS NOT NULL ORDER BY qualify DESC",
         "SELECT * FROM qualify qualify (a, b) LEFT JOIN qualify q ON qualify BETWEEN qualify AND 2",
-        "SELECT qualify.qualify FROM (SELECT 1 qualify) qualify JOIN qualify AS q USING (qualify) GROUP BY qualify.qualify",
+        """SELECT qualify.qualify FROM (SELECT 1 qualify) qualify
+            JOIN qualify AS q USING (qualify) GROUP BY qualify.qualify""",
         "SELECT sum(qualify) OVER qualify FROM qualify WINDOW qualify AS (ORDER BY qualify)",
         "SELECT CASE qualify WHEN qualify THEN qualify END FROM qualify WHERE CASE qualify WHEN 1 THEN true END",
     )
@@ -162,7 +174,8 @@ class EverydayQueries(Queries):
         alias, values = f"r{next(self.numbers)}", ", ".join(it.sql for it in scope)
         names = [f"o{next(self.numbers)}" for _ in scope]
         if "/*" in sql or self.chance(0.4):
-            sql = f"SELECT {values} FROM {sql} ORDER BY {self.order(scope)} FETCH FIRST {self.pick([1, 3])} ROWS WITH TIES"
+            limit = f"FETCH FIRST {self.pick([1, 3])} ROWS WITH TIES"
+            sql = f"SELECT {values} FROM {sql} ORDER BY {self.order(scope)} {limit}"
         else:
             call, order = self.pick([("rank", self.order(scope)), ("row_number", self.order(scope, total=True))])
             rank, test = f"{call}() OVER ({self.partition(scope)} ORDER BY {order})", self.pick(["= 1", "<= 2", "> 1"])
@@ -170,7 +183,9 @@ class EverydayQueries(Queries):
                 f"SELECT {', '.join(names)} FROM (SELECT {values}, {rank} FROM {sql}) q ({', '.join(names)}, place)"
             )
             sql = f"/* only: */SELECT {values} FROM {sql} QUALIFY {rank} {test}/* pg: {theirs} WHERE place {test} */"
-        return f"({sql}) {alias} ({', '.join(names)})", [Column(f"{alias}.{a}", b.kind) for a, b in zip(names, scope)]
+        return f"({sql}) {alias} ({', '.join(names)})", [
+            Column(f"{alias}.{a}", b.kind) for a, b in zip(names, scope, strict=True)
+        ]
 
 
 @pytest.mark.parametrize("seed", test_fuzz.seeds())
@@ -259,11 +274,15 @@ def test_the_rows_on_which_a_view_fails_are_listed(cluster):
     assert cluster.sql("SHOW FAILING ROWS FROM rates") == [] and cluster.sql("SELECT * FROM rates") == [(1, 50)]
 
 
+NUMBERS = "0 1 -1 0.5 -0.05 12 113 1234.5678 -1234.5 99.995 485 3999.5 1e7 -0.001 123456789.125 NaN Infinity"
+NUMBER_PATTERNS = '9 9 0 , . D G S MI PL SG PR L B FM TH th V RN EEEE x "9" $'
+TIME_PATTERNS = """YYYY YYY YY Y Y,YYY IYYY IYY IY I BC ad A.D. b.c. CC Q MM Mon MONTH month RM rm WW IW W DDD IDDD
+    DD D ID J Day DY HH24 HH12 HH MI SS SSSS SSSSS MS US FF1 FF4 FF6 AM p.m. TZ tz TZH TZM OF FX x T é "at" \\" :"""
+
+
 def number_template(random):
     if random.random() < 0.2:
-        return "".join(
-            random.choices('9 9 0 , . D G S MI PL SG PR L B FM TH th V RN EEEE x "9" $'.split(), k=random.randrange(7))
-        )
+        return "".join(random.choices(NUMBER_PATTERNS.split(), k=random.randrange(7)))
     whole, fraction = ("".join(random.choices(slots, k=random.randrange(7))) for slots in ["99990,G", "9990"])
     before = random.choice(["", "", "", "S", "MI", "SG", "PL", "L", "$"]) + random.choice(["", "FM"])
     after = random.choice(["", "", "", "S", "MI", "PR", "PL", "th", "EEEE", "V99", " %"])
@@ -271,8 +290,6 @@ def number_template(random):
 
 
 def test_random_templates_give_postgresqls_text(cluster, postgres):
-    patterns = """YYYY YYY YY Y Y,YYY IYYY IYY IY I BC ad A.D. b.c. CC Q MM Mon MONTH month RM rm WW IW W DDD IDDD DD D ID J Day DY
-        HH24 HH12 HH MI SS SSSS SSSSS MS US FF1 FF4 FF6 AM p.m. TZ tz TZH TZM OF FX x T é "at" \\" :""".split()
     times = [
         "2024-02-29 23:05:09.123456",
         "0044-03-15 00:00 BC",
@@ -288,9 +305,6 @@ def test_random_templates_give_postgresqls_text(cluster, postgres):
         "3 years",
         "-100 hours",
     ]
-    numbers = (
-        "0 1 -1 0.5 -0.05 12 113 1234.5678 -1234.5 99.995 485 3999.5 1e7 -0.001 123456789.125 NaN Infinity".split()
-    )
     random, differences, refusals = Random(1), [], 0
     with cluster.connect() as ours, postgres.empty_schema() as theirs:
         for count in range(4000):
@@ -301,14 +315,14 @@ def test_random_templates_give_postgresqls_text(cluster, postgres):
                     )
             fields = (
                 random.choice(["", "", "FM", "TM"]) + it + random.choice(["", "", "", "th", "TH"])
-                for it in random.sample(patterns, 3)
+                for it in random.sample(TIME_PATTERNS.split(), 3)
             )
             time = random.choice(
                 [f"{it} '{random.choice(times)}'" for it in ["timestamp", "timestamptz"]]
                 + [f"interval '{random.choice(spans)}'"]
             )
             number, template = (
-                f"'{random.choice(numbers)}'::{random.choice(['numeric', 'float8', 'real'])}",
+                f"'{random.choice(NUMBERS.split())}'::{random.choice(['numeric', 'float8', 'real'])}",
                 quote(number_template(random)),
             )
             written = f"to_char({number}, {template})"
@@ -382,7 +396,8 @@ def test_geofences_are_postgresqls(oracle):
     for query in [
         "SELECT zone, id FROM zones JOIN events ON point(lon, lat) <@ shape::polygon",
         "SELECT id, polygon '((0,0),(8,0),(8,8))' @> point(lon, kind) FROM events",
-        "SELECT earth_distance(ll_to_earth(lat * 8, lon * 30), ll_to_earth(kind, -2)), point(lon * 30, lat) <@> point(-9, 2) FROM events",
+        """SELECT earth_distance(ll_to_earth(lat * 8, lon * 30), ll_to_earth(kind, -2)),
+            point(lon * 30, lat) <@> point(-9, 2) FROM events""",
     ]:
         oracle.same_as_read_and_view(query)
     oracle.postgres.execute("DROP EXTENSION cube CASCADE")
@@ -404,7 +419,8 @@ def test_other_engines_syntax_is_refused_with_what_works(cluster):
         ("SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(tick), INTERVAL '1' HOUR))", "TUMBLE(relation"),
         ("SELECT 1 FROM TABLE(SESSION(TABLE events PARTITION BY usr, DESCRIPTOR(tick), INTERVAL '1' HOUR))", "lag"),
         (
-            "SELECT * FROM events MATCH_RECOGNIZE (ORDER BY tick MEASURES first(a.tick) AS t PATTERN (a{3,}) DEFINE a AS a.tick = 0)",
+            """SELECT * FROM events MATCH_RECOGNIZE (ORDER BY tick MEASURES first(a.tick) AS t
+                PATTERN (a{3,}) DEFINE a AS a.tick = 0)""",
             "lag",
         ),
         ("SELECT 1 FROM events WHERE mz_now() <= tick", "write now"),

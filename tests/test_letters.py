@@ -126,14 +126,16 @@ def test_a_columns_collation_passes_through_every_kind_of_query(oracle):
 
 
 def test_every_function_of_text_passes_on_its_arguments_collations(oracle):
-    """PostgreSQL's catalog lists the functions. Each argument in turn is in `C`, and then the others are in `C.utf8`."""
+    """PostgreSQL's catalog lists the functions. Each argument in turn is in `C`, beside others that are not."""
     oracle.run("""CREATE TABLE t (w text, c text COLLATE "C", u text COLLATE "C.utf8")""")
     oracle.run("INSERT INTO t VALUES ('é', 'à', 'ü')")
     listed = """SELECT DISTINCT proname || '(' || array_to_string(ARRAY(
-            SELECT CASE WHEN type IN (21, 23, 20) THEN '1' WHEN type IN (1009, 2277, 5078) THEN 'ARRAY[{}]' ELSE '{}' END
+            SELECT CASE WHEN type IN (21, 23, 20) THEN '1'
+                WHEN type IN (1009, 2277, 5078) THEN 'ARRAY[{}]' ELSE '{}' END
             FROM unnest(proargtypes) type), ', ') || ')'
-        FROM pg_proc WHERE pronamespace = 11 AND prokind IN ('f', 'a') AND provolatile <> 'v' AND proname !~ '^(pg|has)_'
-        AND proargtypes::oid[] <@ '{20,21,23,25,1009,2276,2277,2283,5077,5078}' ORDER BY 1"""
+        FROM pg_proc WHERE pronamespace = 11 AND prokind IN ('f', 'a') AND provolatile <> 'v'
+        AND proname !~ '^(pg|has)_' AND proargtypes::oid[] <@ '{20,21,23,25,1009,2276,2277,2283,5077,5078}'
+        ORDER BY 1"""
     forms = [form for [form] in oracle.postgres.execute(listed) if "{}" in form]
     forms += ["nullif({}, {})", "coalesce({}, {})", "least({}, {})", "{} || {}", "{} < {}", "{} LIKE {}", "{} ILIKE {}"]
     forms += [
