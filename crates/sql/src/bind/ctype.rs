@@ -4,7 +4,7 @@
 //! that reads only tables followed from PostgreSQL must give what it gives upstream, so its default is `C`, where only ASCII does.
 //! A view keeps the default of its own query, whoever reads it.
 //!
-//! [`super::derivation`] has the rules by which an expression takes after its operands.
+//! `bind/derivation.rs` has the rules by which an expression takes after its operands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,6 @@ use recursive::recursive;
 use seamline_core::catalog::{Collation, Column, Relation};
 use seamline_core::{Catalog, Result};
 
-use super::derivation::Operand;
 use super::{Binder, Output, Table};
 use crate::error::INDETERMINATE_COLLATION;
 use crate::scalar::{Derivation, Function, Id, Node, Scalar, Unicode, Var};
@@ -43,6 +42,15 @@ impl Tables {
     pub fn default_ctype(self) -> Ctype {
         if self.has_followed && !self.has_own { Ctype::Ascii } else { Ctype::Unicode }
     }
+}
+
+/// A text within an expression.
+#[derive(Clone)]
+pub(super) struct Operand {
+    /// Of its syntax, which it is known by.
+    pub address: usize,
+    /// None for a literal or a parameter without a type.
+    pub derivation: Option<Derivation>,
 }
 
 /// What the binder knows of ctypes so far.

@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments};
 use seamline_core::Result;
 
 use super::Binder;
+use super::ctype::Operand;
 use super::expr::call::arguments;
 use super::expr::{Value, unnest};
 use crate::error::{COLLATION_MISMATCH, INDETERMINATE_COLLATION};
@@ -25,15 +26,6 @@ use crate::value::Type;
 /// The functions that compare texts or classify their characters, beside those of regular expressions.
 const NEED_A_COLLATION: &str = "array_position array_remove greatest initcap least lower max min replace split_part \
     starts_with string_to_array string_to_table strpos upper";
-
-/// A text within an expression.
-#[derive(Clone)]
-pub struct Operand {
-    /// Of its syntax, which it is known by.
-    address: usize,
-    /// None for a literal or a parameter without a type.
-    derivation: Option<Derivation>,
-}
 
 fn address(expr: &Expr) -> usize {
     std::ptr::from_ref(unnest(expr)).addr()
