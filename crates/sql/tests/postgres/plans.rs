@@ -242,7 +242,7 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
         ("SELECT id, now() FROM orders", "now()"),
         ("SELECT id FROM orders WHERE clock_timestamp() > 'epoch'", "clock_timestamp()"),
         ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
-        ("SELECT to_char(id, '9EEEE') FROM orders", "9EEEE"),
+        ("SELECT to_number(id::text, '9EEEE') FROM orders", "EEEE"),
         ("SELECT generate_series(0, 1000000)", "generate_series"),
         ("SELECT id::regclass::text FROM orders", "catalog"),
         ("SELECT current_epoch()", "current_epoch()"),
