@@ -20,6 +20,9 @@ ROWS, CHANGES = 3_000_000, 20
 TABLE = "CREATE TABLE events (id bigint PRIMARY KEY, usr int, kind int, ts timestamp, val int, note text, lat float8)"
 ROW = """n, n * n % 1000003 % 50000, n * n % 997 % 5, timestamp '2026-01-01' + n * interval '1 second', n * n % 999983,
     CASE WHEN n % 2 = 0 THEN 'x' ELSE '' END || n % 1000, n % 9000 / 100.0::float8"""
+#: It changes every column, and moves the row into the least values or out of them.
+CHANGE = """val = (val = 0)::int * 999, kind = (kind + 1) % 5, ts = ts - interval '1 hour', note = length(note) + val,
+    lat = lat + 0.01"""
 #: Each query, and DuckDB's if that is another.
 QUERIES = [
     ["SELECT usr, val FROM events QUALIFY row_number() OVER (PARTITION BY usr ORDER BY ts DESC, id) = 1"],
@@ -52,10 +55,10 @@ QUERIES = [
 
 
 def change_ms(cluster: Cluster) -> tuple[float, float]:
-    """The wall time and the processor time of an update of one row, which is the latest of its user."""
+    """The wall time and the processor time of an update of one row."""
     began, before = time.monotonic(), processor_seconds(cluster)
     for number in range(CHANGES):
-        cluster.sql(f"UPDATE events SET val = 0, kind = 7, ts = ts - interval '9 days' WHERE id = {ROWS - number}")
+        cluster.sql(f"UPDATE events SET {CHANGE} WHERE id = {ROWS - number}")
     return (time.monotonic() - began) / CHANGES * 1000, (processor_seconds(cluster) - before) / CHANGES * 1000
 
 
