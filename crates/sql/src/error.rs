@@ -44,6 +44,8 @@ pub const INVALID_FUNCTION_DEFINITION: SqlState = SqlState::new("42P13");
 pub const INVALID_TABLE_DEFINITION: SqlState = SqlState::new("42P16");
 pub const INDETERMINATE_TYPE: SqlState = SqlState::new("42P18");
 pub const WINDOWING_ERROR: SqlState = SqlState::new("42P20");
+pub const COLLATION_MISMATCH: SqlState = SqlState::new("42P21");
+pub const INDETERMINATE_COLLATION: SqlState = SqlState::new("42P22");
 pub const OUT_OF_MEMORY: SqlState = SqlState::OUT_OF_MEMORY;
 pub const LIMIT_EXCEEDED: SqlState = SqlState::LIMIT_EXCEEDED;
 pub const TOO_COMPLEX: SqlState = SqlState::new("54001");
@@ -51,6 +53,11 @@ pub const TOO_MANY_COLUMNS: SqlState = SqlState::new("54011");
 
 pub fn unsupported(construct: impl Display) -> Error {
     SqlState::NOT_SUPPORTED.error(format!("{construct} is not supported"))
+}
+
+/// The same, with what to write `instead`.
+pub fn unsupported_but(construct: impl Display, instead: &str) -> Error {
+    SqlState::NOT_SUPPORTED.error(format!("{construct} is not supported: {instead}"))
 }
 
 pub fn unmaintainable(construct: impl Display) -> Error {

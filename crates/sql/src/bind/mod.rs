@@ -7,6 +7,7 @@
 mod collation;
 mod columns;
 mod ctype;
+mod derivation;
 mod expr;
 mod followed;
 mod names;
@@ -360,6 +361,7 @@ impl<'a> Binder<'a> {
             Syntax::Declare { name, hold, rows } => {
                 Statement::Declare { name: name.clone(), hold: *hold, rows: Box::new(self.statement(rows)?) }
             }
+            Syntax::FailingRows(name, limit) => Statement::Query(self.failing_rows(name, limit.as_deref())?),
             Syntax::Verify(name) => Statement::Verify(self.verify(name)?),
             Syntax::CreateTable { name, source, .. }
                 if let [retention @ .., (option, table)] = &source[..]
@@ -424,6 +426,10 @@ impl<'a> Binder<'a> {
             Syntax::CreateView(view) => self.create_view(view)?,
             Syntax::CreateIndex(index) => self.create_index(index)?,
             Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {
+                Statement::Query(query) if options.analyze && !query.effects.is_empty() => {
+                    return Err(unsupported("EXPLAIN ANALYZE of a call with a side effect"));
+                }
+                Statement::Query(query) if options.analyze => Explain::Analysis(query),
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
                     relation.index().into_iter().for_each(|index| self.need(Need::on(index.on, Privileges::SELECT)));
@@ -599,10 +605,12 @@ impl<'a> Binder<'a> {
         (binder.now_parameter, binder.is_stored, binder.is_probing) = (self.now_parameter, true, self.is_probing);
         binder.is_as_written = self.is_as_written;
         binder.followed.clone_from(&self.followed);
+        let operands = std::mem::take(&mut self.in_c.ctypes.operands);
         binder.in_c = std::mem::take(&mut self.in_c);
         (binder.search_path, binder.zones) = (vec![PUBLIC.into()], Zones::default());
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         (self.ids, self.in_c) = (binder.ids, binder.in_c);
+        self.in_c.ctypes.operands = operands;
         self.tells_epoch |= binder.tells_epoch;
         *self.clock_readings.get_mut() += binder.clock_readings.get();
         self.needs_to_see.extend(binder.needs_to_see);

@@ -47,7 +47,7 @@ impl Scalar {
             F::Greatest | F::Least => low_if(self.ty.data_type().is_primitive()),
             F::Cast => cost_of_cast(arguments[0].ty, self.ty),
             F::Strings(function) => cost_of_string_function(function, arguments),
-            F::Unicode(Unicode::Lower | Unicode::Collate | Unicode::CollateC) => Some(Cost::Low),
+            F::Unicode(Unicode::Lower | Unicode::Collate | Unicode::CollateC | Unicode::Derived(_)) => Some(Cost::Low),
             F::Unicode(Unicode::Upper | Unicode::Initcap) => Some(Cost::High),
             F::Bytes(Bytes::Length | Bytes::Md5 | Bytes::Sha256 | Bytes::Sha512) => Some(Cost::High),
             F::Bytes(Bytes::OfText) => high_if(literal(1)? == "UTF8"),
@@ -59,7 +59,8 @@ impl Scalar {
             F::Calendar(Calendar::Extract) => high_if(calendar::has_field(arguments[1].ty, literal(0)?)),
             F::Calendar(Calendar::Difference) => Some(Cost::High),
             F::Sums(Sums::ToTerms | Sums::ProductToTerms | Sums::ToSketch | Sums::Limb { .. }) => Some(Cost::Low),
-            F::Sums(Sums::ToRank | Sums::FromRank) => Some(Cost::Low),
+            F::Sums(Sums::ToRank | Sums::FromRank | Sums::ToBits) => Some(Cost::Low),
+            F::Sums(Sums::AnyBits | Sums::AllBits | Sums::OddBits | Sums::ToPair | Sums::FromPair) => Some(Cost::High),
             // A `json` may hold an escape that is no character, such as `\u0000`. A `jsonb` can't.
             F::Documents(Documents::Member | Documents::Element | Documents::Kind) => {
                 high_if(arguments[0].ty == Type::Jsonb)

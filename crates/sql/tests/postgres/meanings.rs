@@ -30,7 +30,7 @@ const IN_A_ZONE: &str = "/* in a zone */";
 
 /// The functions that no view has, or only one on a followed table or with a join on ranges or arrays.
 const OUT_OF_REACH: &str = "Arrays.Common Arrays.Distinct \
-    Arrays.Lookup Documents.RequireKeyOrder Foreseen Packed Parameter Position Random Required \
+    Arrays.Lookup Documents.RequireKeyOrder ErrorOf Foreseen Packed Parameter Position Random Required \
     Strings.RequireAscii Strings.RequireNoneOf Strings.RequireSingleBytes Strings.RequireWholeName \
     UnsupportedOnError";
 

@@ -7,6 +7,8 @@ pub mod catalog;
 pub mod coerce;
 pub mod folds;
 pub mod function;
+mod geometry;
+mod lenient;
 pub mod library;
 pub mod operator;
 pub mod ordered_set;
@@ -104,6 +106,10 @@ pub fn negated_literal(mut expr: &Expr) -> Option<String> {
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
+        self.value_of(expr).inspect(|value| self.note_operand(expr, value))
+    }
+
+    fn value_of(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
             Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
             expr if let Some(key) = self.scope().key_spelt_as(expr)? => self.refer_by_repeat(expr).map(|()| key.into()),
@@ -169,6 +175,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
+        self.with_derived_collation(expr, |binder| binder.by_syntax(expr))
+    }
+
+    fn by_syntax(&mut self, expr: &Expr) -> Result<Scalar> {
         match expr {
             Expr::Identifier(column) => self.column(std::slice::from_ref(column)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
@@ -255,6 +265,10 @@ impl Binder<'_> {
                     _ => self.expr(expr)?,
                 };
                 self.cast_as_written(value, data_type)
+            }
+            Expr::Cast { kind: CastKind::TryCast, expr, data_type, format: None } => {
+                let value = self.expr(expr)?;
+                self.try_cast(value, data_type)
             }
             Expr::Array(array) if array.named => self.array(&array.elem, None),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
