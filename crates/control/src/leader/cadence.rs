@@ -558,14 +558,14 @@ mod tests {
     fn a_view_that_moves_on_in_a_full_cluster_has_barriers_without_data_for_a_moment() {
         let (mut cadence, at) = (Cadence::new(Settings::default(), Epoch(0), Duration::ZERO), Duration::from_millis);
         assert!(cadence.next(at(0)).unwrap().data_epoch);
-        cadence.finished(at(3200));
+        cadence.finished(at(3200), Duration::MAX);
         cadence.uploaded(at(3200));
         cadence.published(at(3200));
         let barriers = (3200..=3400).step_by(50).map(|now| {
             cadence.give_way();
             [Need::DataEpoch, Need::Barrier].into_iter().for_each(|need| cadence.ask(need, cadence.next_epoch()));
             let barrier = cadence.next(at(now)).unwrap();
-            cadence.finished(at(now));
+            cadence.finished(at(now), Duration::MAX);
             (barrier.commit, barrier.data_epoch)
         });
         assert_eq!(Vec::from_iter(barriers), [&[(false, false); 4][..], &[(true, true)]].concat());
