@@ -1,6 +1,6 @@
-"""Times loads of Delta Lake and Iceberg tables beside plain Parquet: `python tests/lake_tables_speed.py [millions of rows]`.
+"""Times Delta Lake and Iceberg beside plain Parquet: `python tests/lake_tables_speed.py [millions of rows]`.
 
-Set `SEAMLINE` to a release build. The plain files are copies of each table's own, and the two are loaded five times in turn.
+Set `SEAMLINE` to a release build. The plain files are copies of each table's own. Each is loaded five times in turn.
 """
 
 import shutil
@@ -11,6 +11,7 @@ from pathlib import Path
 from statistics import median
 
 import duckdb
+import pyarrow.parquet as pq
 from deltalake import write_deltalake
 
 from file_forms_speed import CHECK, FLAT, ROWS
@@ -32,8 +33,9 @@ def write_tables(folder, rows):
         iceberg.append(part)
     yield "delta", folder / "delta", "delta", "true"
     yield "iceberg", folder / "shop/orders", "iceberg", "true"
-    for add, part in zip(actions(folder / "delta", "add"), parts, strict=True):
-        delete_by_vector(folder / "delta", add, [row for row, id in enumerate(part["id"].to_pylist()) if id % 10 == 0])
+    for add in actions(folder / "delta", "add"):
+        ids = pq.read_table(folder / "delta" / add["path"], columns=["id"])["id"].to_pylist()
+        delete_by_vector(folder / "delta", add, [row for row, id in enumerate(ids) if id % 10 == 0])
     yield "delta_with_vectors", folder / "delta", "delta", "id % 10 > 0"
     add_deletes(iceberg, duckdb.sql("SELECT id FROM rows WHERE id % 10 = 0").to_arrow_table(), {"id": 1}, FILES + 1)
     yield "iceberg_with_equality_deletes", folder / "shop/orders", "iceberg", "id % 10 > 0"
@@ -60,7 +62,9 @@ def measure(folder, count):
                 of_plain.append(load(cluster, plain, "FORMAT parquet, PLAIN_FILES"))
                 of_table.append(load(cluster, table, f"FORMAT {format}"))
             assert cluster.sql(CHECK) == duckdb.sql(CHECK.replace("FROM t", f"FROM rows WHERE {condition}")).fetchall()
-            for unit, theirs, ours in zip(["clock", "processor"], zip(*of_plain), zip(*of_table), strict=True):
+            for unit, theirs, ours in zip(
+                ["clock", "processor"], zip(*of_plain, strict=True), zip(*of_table, strict=True), strict=True
+            ):
                 spans = [f"{median(it):.2f} ({min(it):.2f} to {max(it):.2f})" for it in (theirs, ours)]
                 print(
                     f"{name} {unit}: plain {spans[0]}, table {spans[1]}, ratio {median(ours) / median(theirs):.2f}",

@@ -229,7 +229,8 @@ def test_what_is_not_supported_is_refused_by_name(lake, folder):
     with refused("0A000", 'column "v" has the type variant'):
         lake.load("id int, v jsonb", folder, DELTA)
     assert lake.load("id int", folder, DELTA) == [{"id": 1}]
-    need_features(folder, "variantType", "tomorrowsFeature")
+    change_schema(folder, list.pop)
+    need_features(folder, "tomorrowsFeature")
     with refused("0A000", "tomorrowsFeature"):
         lake.load("id int", folder, DELTA)
     commit(folder, {"protocol": {"minReaderVersion": 4, "minWriterVersion": 2}})

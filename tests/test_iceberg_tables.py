@@ -194,6 +194,15 @@ def test_a_column_that_a_file_lacks_has_its_partitions_value_or_its_initial_defa
     assert lake.load(columns, table.location(), ICEBERG) == [by_id(rows)[0] | {"id": id} for id in (1, 2)]
 
 
+def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, create):
+    table = create(pa.table({"id": [1], "place": [{"country": "fr", "city": "Lyon"}]}), ["place.country"])
+    [task] = table.scan().plan_files()
+    pq.write_table(pq.ParquetFile(file := local(task.file.file_path)).read(["id"]), file)
+    change_entries(table, file_size_in_bytes=file.stat().st_size)
+    rows = lake.load("id int, place jsonb", table.location(), ICEBERG)
+    assert rows == [{"id": 1, "place": {"country": "fr", "city": None}}]
+
+
 def test_registered_files_are_read_by_the_name_mapping(lake, create, folder):
     table = create(pa.table({"id": [1], "place": [{"lat": 1}]}))
     pq.write_table(pa.table({"place": [{"lat": 2}], "id": [2]}), folder / "plain.parquet")

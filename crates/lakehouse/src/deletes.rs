@@ -3,18 +3,20 @@
 //! The delete files that a partition shares are merged once, so a row costs one lookup for each set of key columns, however many
 //! files there are.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{is_null, nullif};
 use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, Rows, SortField};
+use foldhash::HashMap;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use roaring::RoaringTreemap;
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
+use smallvec::SmallVec;
 
 use crate::projection::Projection;
 use crate::schema::{Column, Kind, Schema};
@@ -49,7 +51,7 @@ struct Group {
 struct Keys {
     columns: Arc<[Column]>,
     /// The sequence number of each key's last delete. It is gone from all files with a lower one.
-    deleted_at: HashMap<Box<[u8]>, i64>,
+    deleted_at: HashMap<SmallVec<[u8; 16]>, i64>,
 }
 
 impl DeleteCache {
@@ -165,11 +167,11 @@ impl Group {
         let encoded = encode(&file.key, &values.collect::<Result<Vec<_>>>()?)?;
         let ids = |columns: &[Column]| Vec::from_iter(columns.iter().map(|column| innermost(column).id));
         let place = self.keys.iter().position(|keys| ids(&keys.columns) == ids(&file.key)).unwrap_or_else(|| {
-            self.keys.push(Keys { columns: file.key.clone(), deleted_at: HashMap::new() });
+            self.keys.push(Keys { columns: file.key.clone(), deleted_at: HashMap::default() });
             self.keys.len() - 1
         });
         for key in &encoded {
-            let at = self.keys[place].deleted_at.entry(key.data().into()).or_insert(file.sequence);
+            let at = self.keys[place].deleted_at.entry(SmallVec::from_slice(key.data())).or_insert(file.sequence);
             *at = file.sequence.max(*at);
         }
         Ok(())

@@ -64,7 +64,9 @@ impl Projection {
             (Kind::Primitive(primitive), literal) => {
                 Ok(take(&primitive.array_of(literal)?, &UInt32Array::from_value(0, rows), None)?)
             }
-            (Kind::Struct(fields), Literal::Defaults) => {
+            (Kind::Struct(fields), literal)
+                if matches!(literal, Literal::Defaults) || self.has_value_within(column) =>
+            {
                 self.structs(fields, &StructArray::new_empty_fields(rows, None))
             }
             (_, Literal::Null) => Ok(Arc::new(NullArray::new(rows))),
@@ -79,6 +81,11 @@ impl Projection {
 
     fn partition_value(&self, column: &Column) -> Option<&Literal> {
         self.partition.iter().find(|(id, _)| *id == column.id).map(|(_, value)| value)
+    }
+
+    /// Whether the file's partition gives a value to a field of a struct, which then can't be NULL.
+    fn has_value_within(&self, column: &Column) -> bool {
+        self.partition.iter().any(|(id, value)| !matches!(value, Literal::Null) && column.narrowed_to(*id).is_some())
     }
 
     fn reshape(&self, kind: &Kind, values: &ArrayRef) -> Result<ArrayRef> {

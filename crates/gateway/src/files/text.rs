@@ -94,6 +94,8 @@ fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, par
                      the files have all columns, add the option HIVE_PARTITIONING false"
                 )));
             }
+            // An empty file has no use for its folders' values, which may be of another type.
+            Ok(None) if has_all => return Ok(false),
             // The loader reports any error, with its line.
             _ => return Ok(true),
         }

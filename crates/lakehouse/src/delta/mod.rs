@@ -120,19 +120,21 @@ fn kind(given: &DataType, mode: ColumnMappingMode, last_id: &mut i32) -> Kind {
 /// An empty `text` is NULL, except in a column of strings, as Spark and `deltalake` read it.
 fn partition_value(field: &StructField, text: Option<&str>) -> Result<Literal> {
     let primitive = field.data_type().as_primitive_opt().ok_or_else(|| unsupported("a nested partition column"))?;
-    Ok(match primitive.parse_scalar(text.unwrap_or_default()).map_err(|error| SqlState::DATA_EXCEPTION.error(error))? {
-        Scalar::Null(_) if text.is_some() && *primitive == PrimitiveType::String => Literal::Text(String::new()),
-        Scalar::Null(_) => Literal::Null,
-        Scalar::Boolean(value) => Literal::Text(value.to_string()),
-        Scalar::Byte(value) => Literal::Integer(value.into()),
-        Scalar::Short(value) => Literal::Integer(value.into()),
-        Scalar::Integer(value) | Scalar::Date(value) => Literal::Integer(value.into()),
-        Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => Literal::Integer(value),
-        Scalar::Float(value) => Literal::Float(value.into()),
-        Scalar::Double(value) => Literal::Float(value),
-        Scalar::Decimal(value) => Literal::Unscaled(value.bits()),
-        Scalar::String(value) => Literal::Text(value),
-        // Some writers give the bytes as they are, and others as escapes, and nothing tells which.
-        _ => Literal::Unsupported(format!("a partition column of the type {primitive}")),
-    })
+    Ok(
+        match primitive.parse_scalar(text.unwrap_or_default()).map_err(|error| SqlState::DATA_EXCEPTION.error(error))? {
+            Scalar::Null(_) if text.is_some() && *primitive == PrimitiveType::String => Literal::Text(String::new()),
+            Scalar::Null(_) => Literal::Null,
+            Scalar::Boolean(value) => Literal::Text(value.to_string()),
+            Scalar::Byte(value) => Literal::Integer(value.into()),
+            Scalar::Short(value) => Literal::Integer(value.into()),
+            Scalar::Integer(value) | Scalar::Date(value) => Literal::Integer(value.into()),
+            Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => Literal::Integer(value),
+            Scalar::Float(value) => Literal::Float(value.into()),
+            Scalar::Double(value) => Literal::Float(value),
+            Scalar::Decimal(value) => Literal::Unscaled(value.bits()),
+            Scalar::String(value) => Literal::Text(value),
+            // Some writers give the bytes as they are, and others as escapes, and nothing tells which.
+            _ => Literal::Unsupported(format!("a partition column of the type {primitive}")),
+        },
+    )
 }
