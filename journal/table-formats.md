@@ -42,7 +42,9 @@ The units differ: under that load a second on the clock was well under a process
 | Iceberg | 1.29 (1.23 to 1.45) | 1.30 (1.17 to 1.43) | 1.01 | 0.92 |
 | Delta Lake, a tenth deleted by vectors | 1.18 (1.14 to 1.29) | 1.12 (1.07 to 1.29) | 0.95 | 0.97 |
 | Iceberg, a tenth deleted by equality: first version | 1.39 (1.18 to 1.76) | 2.69 (2.21 to 2.89) | 1.94 | 2.42 |
-EQUALITY
+| The same, with short keys inline and `foldhash` | 1.28 (1.17 to 1.37) | 1.82 (1.76 to 1.88) | 1.42 | 1.62 |
+
+A second run of the first three rows gave ratios of 1.11, 1.04 and 0.90. The two changes of the last row were not timed apart.
 
 Equality deletes are what is left. Each task builds its partition's map anew, so an unpartitioned table's deletes are read three times for each thread. A map that a worker's tasks share would end that, but its memory would belong to no one task's account.
 
