@@ -48,7 +48,7 @@ The next data epoch was an early trial, with 0.4 s of changes, but its load was 
 - Until it is measured, a view keeps from later ones up to ten times what its build shows: as much as its budget would let it take.
 - In a trial, such views are measured over the trial's period, and the load doesn't fall for the trial's haste.
 
-Six then entered, and staleness was 3.0 and 3.3 s.
+Staleness was then 3.0 and 3.3 s in the first twelve seconds, and 4.1 s in a run of a minute. In that run a later trial let in one view too many, for a load of 0.87.
 
 ## One cold epoch on 24 machines
 
@@ -66,10 +66,16 @@ After each fault in that run, the backlog drained at 1.1 times the rate of arriv
 130,000 rows a second in regular epochs of 0.2 s, on 0.3 cores. A producer that waits for credit calls for an early epoch, and none did.
 
 A gateway hands its home the batches that have arrived as one group, and waits for their admission. A batch counted as arrived only if it lay within one HTTP/2 frame, of 16 KiB. So each larger one made a round trip of its own.
-With 15 ms on the answers between two workers, a stream of 48 kB batches got 50 a second, where the benchmark's need 40. The gateway now joins the frames that have arrived, for batches of up to 256 KiB.
+With 15 ms on the answers between two workers, a stream of 48 kB batches got 50 a second, where the benchmark's need 40. The gateway now joins the frames that have arrived, for batches of up to 256 KiB. That stream then got 168 a second, and 174 when it entered at its home (one run each, on a busy host).
+
+## Two checks
+
+- **After a minute at 150%** of one thread's capacity, ten views were 19 s stale, and at 70% all were fresh again 81 s later. None trailed.
+- **A coordinator's memory under 900 views** rose from 102 to 300 MB in ten minutes, and stayed at about that for the next eight. What it keeps for that time was not traced.
 
 ## What is still wrong
 
+- **A load is reckoned over its slot.** A regular epoch that comes sooner than its length would have it come understates the load, by a tenth in the run above.
 - **A view still waits for the epoch that is running.** One barrier is in flight at a time. On one thread, a view with 8 ms of work took 0.03 to 0.6 s at a load of 0.3 or 0.6.
   One with 0.4 s of work took 0.5 to 0.7 s at 0.3, and 1.5 to 2.2 s at 0.6, where the spare time alone would make it 1 s. Shorter epochs would cure the first, at the price of their fixed cost.
 - **The load leaves out flushes and merges.** Under 900 views they took 26 to 38% as much processor time as the epochs. Only the guard on the wall clock sees them, once they delay epochs.
