@@ -70,7 +70,7 @@ With 15 ms on the answers between two workers, a stream of 48 kB batches got 50 
 
 ## Two checks
 
-- **After a minute at 150%** of one thread's capacity, ten views were 19 s stale, and at 70% all were fresh again 81 s later. None trailed.
+- **After a minute at 150%** of one thread's capacity, ten views were 19 and 20 s stale in two runs, and at 70% all were fresh again 81 and 100 s later. None trailed.
 - **A coordinator's memory under 900 views** rose from 102 to 300 MB in ten minutes, and stayed at about that for the next eight. What it keeps for that time was not traced.
 
 ## What is still wrong
