@@ -53,6 +53,7 @@ All runs of `seamline bench` were exact.
 | bytes a change there | 1,044 | | 1,096 | |
 
 The small epochs are the mean of 16, so they include two folds. The first figure of each pair ran beside the column for bundles, and the second when the machine was as crowded as for the last column.
+With blocks of up to 60 KiB and 2M rows, `--variant sliding` kept its data epochs' length for 108 s (-0.5% from the second sixth to the last). No longer run was made.
 
 **Blocks of up to 60 KiB saved runs, but cost bytes.** The likely cause is that they fill the log, which is then folded after fewer commits, and that adds a rewrite. So the limit is now 4 KiB.
 That keeps the blocks of a small epoch, and leaves most of a large one's out. **It was not measured.**

@@ -159,6 +159,7 @@ async fn each_commit_has_just_its_own_epochs_however_folds_and_replacements_fall
             }
             tokio::time::sleep(Duration::from_millis(rng.random_range(0..70))).await;
         }
+        state.check().unwrap();
         for (upload, model) in uploads {
             check(&bucket, &upload.await.unwrap(), &model).await;
         }
