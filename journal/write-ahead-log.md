@@ -51,6 +51,8 @@ All runs of `seamline bench` were exact.
 | bytes a change, steady | 543 | 464 | 512 | 400 |
 | µs a change, `--variant diverse --rows 2000000` | 55.5 | | 54.3 | 35 |
 | bytes a change there | 1,044 | | 1,096 | |
+| µs a change, `--variant scattered --rows 2000000 --rate 5000` | 154 | | 123 | |
+| bytes a change there | 3,158 | | 2,315 | |
 
 The small epochs are the mean of 16, so they include two folds. The first figure of each pair ran beside the column for bundles, and the second when the machine was as crowded as for the last column.
 With blocks of up to 60 KiB and 2M rows, `--variant sliding` kept its data epochs' length for 108 s (-0.5% from the second sixth to the last). No longer run was made.
