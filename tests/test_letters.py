@@ -7,7 +7,7 @@ import pytest
 from harness import Upstream, outcome, patiently, refused, until
 from harness.dumps import dump, restore
 from harness.following import agree
-from harness.releases import release_of_format_30
+from harness.releases import release_of_format_30, release_of_format_31
 
 WORDS = [
     "Montréal",
@@ -396,3 +396,16 @@ def test_a_view_of_format_30_that_is_ordered_in_c_can_be_read_after_an_upgrade(l
     building = "SELECT count(*) FROM seamline.views WHERE state NOT IN ('ready', 'failed')"
     until(lambda: patiently(cluster.value, building) == 0, "no view is being built")
     assert sorted(cluster.sql("SELECT * FROM v")) == before
+
+
+def test_an_upgrade_builds_the_views_again_that_had_lost_a_collation(launch):
+    with release_of_format_31():
+        cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (w text, c text)", "INSERT INTO t VALUES ('é', 'a')")
+    cluster.sql('CREATE MATERIALIZED VIEW lost AS SELECT upper(nullif(w, c COLLATE "C")) FROM t')
+    assert cluster.value("SELECT * FROM lost") == "É"
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    cluster.await_ready("lost")
+    assert cluster.value("SELECT * FROM lost") == "é"
