@@ -18,6 +18,6 @@ The delay is measured beyond the store's latency. A store that turns slow to ans
 Since no probe fails now, a handover turns to the owners once a fetch brings under 512 KiB a second. The owners are judged only by what they have sent, and no longer by the bucket's time for the rest.
 
 **Measured.** `test_a_newcomer_whose_fetches_clog_its_path_to_the_bucket_joins_and_stays` passed 16 times of 16 on a release build, and kept the five seconds in each. The failure was rare before, so the stronger evidence is that the newcomer
-is no longer left out before it joins, which the test now requires. On the virtual clock, the queue of such a path stays under 1.5 s while the path is 95% busy.
+is no longer left out before it joins, which the test has required since. On the virtual clock, the queue of such a path stays under 1.5 s while the path is 95% busy.
 
 **Cost.** Each prefetcher starts at 64 KiB and grows fourfold with each round trip, so it needs five to reach 64 MiB. A path that narrows suddenly is still clogged once, by what was in flight.

@@ -97,13 +97,15 @@ The margin is now 400 ms. That still depends on when reports fall; a worker that
 
 **A worker at half speed came back while it was still slow.** With three workers on a core each, it returned as its probation of 15 s ended, and then stayed for 18 s: views were 21 s stale. There were two causes.
 
-- It read 65% and not 50%, as its process's time between epochs was counted too. That is barely under the two thirds that count as starved. Only epochs count now, and it read 54 to 59%.
+- It read 65% and not 50%, as its process's time between epochs was counted too. That is barely under the two thirds that count as starved. Only epochs count now. The highest of its three readings was then 54, 59 and 67% in three evictions, so the margin is still thin.
 - That alone did not keep it out, as we had guessed it would. The loop that measures a worker which is left out yields all the time, and the executor doesn't count a pause between two polls. One high reading then ended the measuring.
   The loop now goes by the wall clock, and ends after three high readings.
 
+With `--variant sliding` and 5M rows, one run each on a crowded machine: before, the worker came back once while slow, there were four changes of generation, and views were 3.5 s stale. Now it stays out, with two changes and 3.3 s.
+
 **A narrow path for uploads.** At 200 kB a second each commit takes longer than the last, so by the time that one had waited for 4 s, views were 8 s stale. Two uploads that witnesses have outrun now suffice once a commit has waited for 1 s.
 The worker then went after 3.8 s in three runs of four, and after 8.6 s in the fourth. A worker whose probe has failed reported no overdue uploads, so that an outage is left to the probes; but its probe had only waited behind those uploads.
-It now goes on reporting if a slow upload has just succeeded.
+It now goes on reporting if a slow upload has just succeeded. In ten runs it went after 3.8 to 6.3 s. Views were about 4 s stale in the six quickest, and 5.6 s in the slowest that we read.
 
 **A bulk load.** On 24 machines a sound worker went, as commits had "waited for it alone for 5s of 13s". All commits were late by the load, and the 5 s were one request to the store. The worst commit now doesn't count, where the first didn't.
 We first required three commits that had each waited for it alone. But with two in flight, the second of them hides the wait.
