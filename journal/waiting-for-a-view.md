@@ -70,3 +70,8 @@ The aim was half the time. The aggregate gained 40%, and the copy 17%. Of the ag
 So five requests to the bucket in a row are half of what is left. A view that stores every row also waits for the slowest of all workers' uploads, which was 1.4 s against a median of 0.5.
 
 **Epochs of over 0.9 s gain nothing from the second change,** as their period was already 1.5 times their length or less. Among 120 workers only quicker epochs will lower staleness.
+
+## On one machine
+
+`seamline bench --rows 8000000 --workers 2 --threads 2 --rate 20000`, with debug builds on four cores of a busy machine, and without the sixth change. The eight views took 1.17, 1.32, 1.49, 1.65 and 1.79 s before,
+and 1.20, 1.28, 1.36 and 1.61 s after. All were exact. That shows no difference, and would hide one of 20%.

@@ -133,7 +133,7 @@ async fn views_are_fresher_by_the_time_that_epochs_only_wait() {
 }
 
 #[test]
-#[ignore = "it prints the figures of journal/waiting-for-a-view.md"]
+#[ignore = "takes half a minute, and only prints the figures of journal/waiting-for-a-view.md"]
 fn figures() {
     let views = [("counts", 10, counts(2)), ("copy", 10, slowly(2)), ("long", 4, counts(40))];
     for (delay, (name, count, plan)) in [12, 35].into_iter().flat_map(|delay| views.clone().map(|it| (delay, it))) {
