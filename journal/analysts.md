@@ -1,7 +1,7 @@
 # Sessions, schemas and the SQL that analysts' tools send
 
 Each of these had to fit a system whose expressions may be copied and run anywhere, and whose writes answer only with a count.
-All are compared with PostgreSQL: `tests/test_sessions.py`, `test_drivers.py`, `test_schemas.py`, `cases/statistics.txt` and both fuzzers.
+All are compared with PostgreSQL: `tests/clients/test_sessions.py`, `test_drivers.py`, `test_schemas.py`, `cases/statistics.txt` and both fuzzers.
 None of the alternatives below was built; they were rejected by argument.
 
 **Side effects.** `pg_terminate_backend(pid)` and `set_config` are called on columns, so the binder can't run them. The evaluator mustn't: it copies

@@ -2,7 +2,7 @@
 
 ## Memory
 
-`tests/test_memory.py` gives one worker 256 MiB, and reads its resident memory from outside.
+`tests/capacity/test_memory.py` gives one worker 256 MiB, and reads its resident memory from outside.
 
 | | first try, MiB | now | what it took |
 | --- | --: | --: | --- |
@@ -23,7 +23,7 @@ with bounding a lookup's 32 fetches by bytes and making a scan's page follow `--
 ## Wide values in one-off reads
 
 DataFusion bounds a batch at 8,192 rows, whatever their width, and reserves nothing for the batches that its operators fill. A join
-of 2,000 rows to one of 300 KB took a worker of 512 MiB to 1,798 MiB (`pytest tests/test_wide_rows.py -k a_read`).
+of 2,000 rows to one of 300 KB took a worker of 512 MiB to 1,798 MiB (`pytest tests/capacity/test_wide_rows.py -k a_read`).
 
 | option | why not |
 | --- | --- |

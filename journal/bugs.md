@@ -68,7 +68,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 - **Symptom.** A compaction that met a damaged run ended the generation, and so did the next one, for ever. A missing or
   truncated object gave `57P03`, "retry", and an `UPDATE` that needed it stalled every commit. Only the logs told of either,
   or of a full disk.
-- **Found by** reading the code, and then shown by `tests/test_damage.py`, which harms the objects of real clusters.
+- **Found by** reading the code, and then shown by `tests/storage/test_damage.py`, which harms the objects of real clusters.
 - **Cause.** Every failure of the store but a wrong checksum counted as an outage, and every other error ended the generation.
 - **Fix.** A read that fails is followed by a look at the object's size, which tells an outage from a loss. A compaction sets
   damaged runs aside. Workers tell the leader of their last failure in the store, for `seamline.nodes` and for the message of a
@@ -192,7 +192,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 
 - **Symptom.** A plain view that could never be read (`42703`), or that read another column if two had swapped names. A materialized
   one had the right rows, but `VERIFY` and `SHOW CREATE` went by the wrong text.
-- **Found by** `tests/test_crossings.py`, which throws every kind of statement at every kind of relation: in 2 of its first 30 runs.
+- **Found by** `tests/transactions/test_crossings.py`, which throws every kind of statement at every kind of relation: in 2 of its first 30 runs.
 - **Cause.** A column can't be renamed once a view reads it. But a view is bound before it joins the catalog, in a block long before.
 - **Fix.** A query's references carry a digest of the columns' names, and the leader refuses a stale one with `40001`.
   Test: `test_a_view_is_refused_if_its_columns_are_renamed_on_its_way`.
@@ -326,7 +326,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 - **Found by** a restore drill: etcd was put back from a snapshot. Acknowledged rows vanished, and their objects were deleted.
 - **Cause.** Nothing in the bucket said how far the log had come.
 - **Why the checks missed it.** The simulation and chaos took the log's durability as given, and the documents listed this as a way to lose data.
-- **Fix.** [A copy of each entry in the bucket.](commit-log.md#when-the-log-loses-entries) Tests: `tests/test_lost_log.py`.
+- **Fix.** [A copy of each entry in the bucket.](commit-log.md#when-the-log-loses-entries) Tests: `tests/faults/test_lost_log.py`.
 
 ## Literals and functions that differed from PostgreSQL
 
@@ -360,7 +360,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 - **Cause.** A slot's name in the catalog was taken as proof of owning it. No test had ever run two clusters with a common past.
 - **Fix.** Sources record the store's fingerprint (its location, and the creation time and ETag of a marker object), which no copy shares.
   A token kept upstream can't do that: while the original is down, a fresh copy knows every token that the original knows.
-  Tests: `tests/test_copies.py`.
+  Tests: `tests/connectors/test_copies.py`.
 
 ## A wide value, repeated, overflowed a batch
 
@@ -368,7 +368,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 - **Cause.** Batches were bounded by rows, or by a trace's average row. Joins, `row_number()` over copies of a row, reads of
   such copies, window functions and expressions such as `repeat` all make rows far wider than that.
 - **Fix.** Whatever repeats or gathers rows measures them first (`core/batches.rs`). What can't be cut, such as a window's
-  partition, is refused above 1 GiB. Tests: `tests/test_wide_rows.py`.
+  partition, is refused above 1 GiB. Tests: `tests/capacity/test_wide_rows.py`.
 - **Why the checks missed it.** The model has only integers, the fuzzer's strings were short, and the memory tests' rows all had one width.
 
 ## Two copies of one subquery broke ties differently
@@ -473,7 +473,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
   and a quadratic `regexp_count` under a timeout.
 - **Cause.** Only a column's bytes were limited, to a constant, and not what a kernel made of them or what a session kept. A statement could
   stop only between batches, and nobody read the socket while it ran.
-- **Fix.** [Checkpoints and one measured pool](cancellation.md). Tests: `tests/test_hostile_reads.py`.
+- **Fix.** [Checkpoints and one measured pool](cancellation.md). Tests: `tests/capacity/test_hostile_reads.py`.
 - **Missed because** the memory tests had many small rows and no large value, and the cancellation tests looked at the answer, not at the processor.
 
 ## Some fifty ways in which functions differed from PostgreSQL
@@ -481,7 +481,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
 - **Found by** [the fuzzer of functions](fuzzing-functions.md), which lists them: 534 differences in its first 20,000 calls.
 - **Cause.** Functions written as shorthands for others were not strict, or failed in another order; overloads were chosen by a simpler rule than
   PostgreSQL's; templates and a few inputs were read by rules of our own.
-- **Fix.** Each is mended or refused by name. Test: `tests/test_functions.py`.
+- **Fix.** Each is mended or refused by name. Test: `tests/language/test_functions.py`.
 - **Missed because** the earlier fuzzers were thrown away, and had a hand-written list of functions with well-typed arguments.
 ## A guarded division was pushed past its guard
 

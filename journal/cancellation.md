@@ -27,7 +27,7 @@ checkpoint a statement reserves what it has grown by, from a quarter of `--memor
 A view can't use that pool: a row that failed because others held the memory would not fail again when it is deleted, and its error would stay. So views
 have only fixed limits, the same on every worker: 64 MiB for a value, and 256 MiB for a batch, which is halved until it fits.
 
-`pytest tests/test_hostile_reads.py -rP` prints the peaks, on workers of 512 MiB: 246 MiB for thirteen statements with large values, 155 to 190 for
+`pytest tests/capacity/test_hostile_reads.py -rP` prints the peaks, on workers of 512 MiB: 246 MiB for thirteen statements with large values, 155 to 190 for
 cursors or 32 large values at once, and 376 for prepared statements of 2 MB, most of it the tokens of the one being parsed.
 
 **Wrong guesses.** *Meter each poll of a read's task.* DataFusion's own growth in that poll would count twice, and a sort would fail instead of spilling.

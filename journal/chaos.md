@@ -158,7 +158,7 @@ The deck gained slow nodes, hung disks, bad links, a bucket that refuses, and wr
 - **Copies are judged by the subscribers.** A sink's receiver, a restored backup and a `CREATE TABLE AS` each show some epoch that perhaps no read saw. Replaying to it needs its offsets, which
   none of them has. A subscriber is told every epoch, and is itself compared with every read. So all three share one comparison.
 - **Times and answers are judged apart.** On a crowded machine chaos's own proxies starve: finding who dialled a connection has taken seconds, so that a cut of one node silenced all. That can't make an answer
-  wrong, so `--untimed` runs anywhere. Times are judged on cores of their own (`tests/test_drills.py`).
+  wrong, so `--untimed` runs anywhere. Times are judged on cores of their own (`tests/faults/test_drills.py`).
 - **A write that has been taken has no limit of 6 s.** It waits for its commit or for a recovery, as an error could only say `40003`. It is held to the 10 s of commits instead.
 - **The checker blamed the cluster wrongly** for the kill of an only worker, and for a subscriber that gave up before the end of a large snapshot. Both are mended.
 

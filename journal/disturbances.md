@@ -73,7 +73,7 @@ On the virtual clock, jumps to loads of 1.2, 1.4 and 1.5 leave the oldest views 
 
 ## Half speed on one worker
 
-This is the long test of `tests/test_overload.py`, whose limits are 5 s and 60 s.
+This is the long test of `tests/capacity/test_overload.py`, whose limits are 5 s and 60 s.
 
 | build | the oldest view at most, s | all were back after, s | in rank |
 | --- | --- | --- | --- |

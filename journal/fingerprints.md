@@ -22,5 +22,5 @@ Only a move to another index, or off its seeds, changes a view's fingerprint on 
 - *A fingerprint of every view in every manifest.* Without positions there is only state, whose layouts a manifest already has, and a
   recovery already compares.
 
-`tests/test_lifecycles.py` hunts for other forms: random replacements, alterations, indexes and faults amid paused backfills, against PostgreSQL.
+`tests/views/test_lifecycles.py` hunts for other forms: random replacements, alterations, indexes and faults amid paused backfills, against PostgreSQL.
 At b9a03e0, 130 long lives with seeds between 164853070 and 164853305 showed no difference.

@@ -1,7 +1,7 @@
 # The five seconds: measure, keep a reserve, say no
 
 > Each rule says how it was built, or that it wasn't. [The promise still breaks](#what-admission-came-to) where the live load alone is too much, and
-> `tests/test_freshness.py` shows that as an expected failure. Six sections have measurements, of which [the last](#a-machine-whose-speed-varies) is the newest; the rest is argument, and says where it is weak.
+> `tests/capacity/test_freshness.py` shows that as an expected failure. Six sections have measurements, of which [the last](#a-machine-whose-speed-varies) is the newest; the rest is argument, and says where it is weak.
 
 ## The problem
 
@@ -188,7 +188,7 @@ All twelve misses of these two commands came after about five minutes of load or
 **No fix was made.** A lower limit [was tried](#rescans-and-cores): 0.7 refused a view at half of the capacity, and didn't save the heavy load. Counting the storing thread in the load would be the next step, but it would probably refuse
 views at half of the capacity too unless the limit rose with it, and no test at admission foresees a view that grows dearer. That needs a way to take back a view that is ready.
 
-Other commands that had missed were run again beside these, with the flags of their drills in `tests/test_drills.py`:
+Other commands that had missed were run again beside these, with the flags of their drills in `tests/faults/test_drills.py`:
 
 | | `be624ef` | `ea64f08`, beside it |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ signatures for it: 180 functions and 38 operators today. Arguments are typed, un
 call is made on constants, which the binder folds, and again on columns. The column's name and type, the values and the SQLSTATE must be the same.
 
 ```
-SEAMLINE_PATIENCE_S=600 FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4 -rP     # fresh seeds; the suite runs 20,000 on a fixed one
+SEAMLINE_PATIENCE_S=600 FUZZ_CALLS=1000000 pytest tests/language/test_functions.py -n 4 -rP     # fresh seeds; the suite runs 20,000 on a fixed one
 ```
 
 **What is not counted as a difference,** and is left out of the count of calls:

@@ -50,7 +50,7 @@ So the session still has several forms for a statement. The fuzzer is what holds
 
 ## The check
 
-`tests/test_path_fuzz.py` runs random transactions here and in PostgreSQL: small and large; as strings, pipelines and blocks; with and without `UPDATE`; at both levels; with definitions, truncations,
+`tests/transactions/test_path_fuzz.py` runs random transactions here and in PostgreSQL: small and large; as strings, pipelines and blocks; with and without `UPDATE`; at both levels; with definitions, truncations,
 savepoints and failures. Beside a rival, answers and rows must be those of one of the two serial orders, so no timing can fail it. It was written before the redesign.
 
 Its first seed has 260 transactions, in four tests of under 40 s each. On `586a21a3` they find:

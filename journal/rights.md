@@ -24,5 +24,5 @@ keeps its grants with no code.
 **A wrong start.** Drafts used to leave users out, so that a block could create the first admin without locking its own client out. Then `CREATE ROLE a; GRANT ... TO a`
 could not have shared a block. A draft now has them, and also remembers the users from before, by which its client is recognized.
 
-**Checked** by `tests/test_rights.py`: about 200 scripted statements of four users, and 600 random ones, must get the same rows or SQLSTATE as in PostgreSQL 15.
+**Checked** by `tests/security/test_rights.py`: about 200 scripted statements of four users, and 600 random ones, must get the same rows or SQLSTATE as in PostgreSQL 15.
 The cost of the check was not measured.

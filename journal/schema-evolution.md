@@ -86,5 +86,5 @@ that the tests can start is known to fence.
 ## Stored formats
 
 A view's expressions were stored with each function as its place in an enum, so adding a function in the middle changed the meaning of stored views. They
-are now JSON, in postfix order because the decoder limits nesting. Everything else is still positional. `tests/test_formats.py` keeps a digest of each stored
+are now JSON, in postfix order because the decoder limits nesting. Everything else is still positional. `tests/storage/test_formats.py` keeps a digest of each stored
 type's definition beside the format's version. A stored sample would have caught only the variants that it happened to contain.

@@ -4,7 +4,7 @@
 
 Testers kept finding statements that took too little: `EXPLAIN CREATE INDEX`, `RESTART IDENTITY`, an `INSERT` that replaces a row. Each had been added without anyone asking what it takes.
 
-`tests/statements.txt` lists every kind of statement with its rights, and a test fails if the parser has a kind that it lacks. For each right in turn, a user gets all the others and must be refused, with nothing changed.
+`tests/security/statements.txt` lists every kind of statement with its rights, and a test fails if the parser has a kind that it lacks. For each right in turn, a user gets all the others and must be refused, with nothing changed.
 Then it gets that one too, and must succeed; without this half, a mistyped statement would pass. A seed chooses the way in, whether each grant is direct or through a group, and some rights that are beside the point.
 
 We also considered comparing with PostgreSQL, as `test_rights.py` does. It has no sources, sinks or subscriptions, and its `INSERT` replaces nothing, so it can't judge just those statements that went wrong.

@@ -13,7 +13,7 @@ Workers report what part of an epoch's cost was steady, so a flood or a statemen
 
 ## Measured
 
-One worker with one thread has ten equal views at a load of 70%, and is then stopped for 10 ms in every 20, as in `tests/test_overload.py`. Other programs shared its cores, so its speed varied besides. Each row is one run.
+One worker with one thread has ten equal views at a load of 70%, and is then stopped for 10 ms in every 20, as in `tests/capacity/test_overload.py`. Other programs shared its cores, so its speed varied besides. Each row is one run.
 
 | build | half speed for | the oldest view, at most | what happened |
 | --- | --: | --: | --- |

@@ -84,7 +84,7 @@ Nothing of it is in the catalog or in a commit, so a recovery has nothing to und
 | Build second copies of the table and its views by backfill, and swap them in. | It is the one that keeps every promise, but it costs a backfill of all those views, for a transaction of 17 MiB too; and a swap ends subscriptions. |
 
 What is checked is that nothing sees a part: not a read, a subscriber,
-a `FLUSH`, another table's write, nor the commit that a leaving worker forces (`tests/test_cdc.py`).
+a `FLUSH`, another table's write, nor the commit that a leaving worker forces (`tests/connectors/test_cdc.py`).
 
 ## Values that the log leaves out
 

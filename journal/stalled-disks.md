@@ -19,6 +19,6 @@ The last two were not in our first list. The leader had logged that the worker g
 | Leave the worker out sooner | That costs a failover for a stall that may end by itself, and a cluster of one has nobody to take over. A disk that keeps failing its probe still has its worker left out. |
 | Ask the disk and the bucket at once | Each read of the disk would cost a request. |
 
-**Tests.** `tests/test_stalled_disk.py` blocks writes with FIFOs, and reads with leases. We have not stalled a real device.
+**Tests.** `tests/faults/test_stalled_disk.py` blocks writes with FIFOs, and reads with leases. We have not stalled a real device.
 
 **What can still wait.** A page fault in the program's own binary or a write to its log, if those are on the same disk; rows that a query spills; and a store that is itself a folder on that disk.

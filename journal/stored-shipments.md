@@ -54,7 +54,7 @@ The first two were never built. The new timing also showed [an old fault of the 
 
 Thirteen runs under faults, with upgrades and restores in mid-backfill, equalled DuckDB row for row. But behind a bucket whose reads took 0.5 s, a self-join of a live table on six workers of 256 MiB wasn't ready in 38 s, where it had taken 4 to 8.
 Its catch-ups were too large for the frames, so each stage stored its output, and the next waited to read that back, round after round. Receivers also fetched one epoch's deliveries after the other.
-Now they start all fetches at once, and a catch-up may put up to a flush into the frames, from all senders together. The two changes were made together, so their shares are unknown. `tests/test_slow_reads.py` has the case, with reads of a second.
+Now they start all fetches at once, and a catch-up may put up to a flush into the frames, from all senders together. The two changes were made together, so their shares are unknown. `tests/faults/test_slow_reads.py` has the case, with reads of a second.
 A stream whose catch-ups exceed that limit can still meet the same wait.
 
 **One check was looser for a while.** A round of a bulk shuffle brought a hot key's owner under 15,000 bytes in the engine's test, whatever the rows. Pointers have no such bound: they took 16,650 bytes there, and 24,667 for twice the rows, against 318,000 for the rows themselves.

@@ -53,4 +53,4 @@ A snapshot of 10M rows (790 MB as text) went to psql in 10 s, and took the servi
 
 **VERIFY** binds the view's text again, rather than run its stored plan, and counts both sides in one `GROUP BY`, which can spill.
 It is shown to fail on a fake cluster with planted rows and errors (`gateway/tests/doors/views.rs`), and raised no false alarm on the
-random views of six seeds of `tests/test_fuzz.py`, which now runs it on each.
+random views of six seeds of `tests/views/test_fuzz.py`, which now runs it on each.

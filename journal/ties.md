@@ -29,7 +29,7 @@ What remains is in [docs/sql.md](../docs/sql.md#errors): cases where PostgreSQL 
 
 ## The fuzzer
 
-`FUZZ_VIEWS=20000 pytest tests/test_fuzz.py -n 4` draws fresh seeds. A query with ties also shows which choice it made, and PostgreSQL is told to
+`FUZZ_VIEWS=20000 pytest tests/views/test_fuzz.py -n 4` draws fresh seeds. A query with ties also shows which choice it made, and PostgreSQL is told to
 break ties that way: the two agree just when the choice was valid and every copy saw it. Divisions stand anywhere. A guarded one must not fail, and
 PostgreSQL divides by 1 in place of 0, so that an error that was swallowed shows as a difference.
 

@@ -34,7 +34,7 @@ At half speed under a load of 70%, the oldest view's most staleness varied from 
 | more views on trial, oldest first, as a slowdown that begins within an epoch looks milder than it is; and no trial of return without room | 4.6 to 5.1; two of thirty were late |
 | the next deadline also counts the time of the views that were stopped | 4.35 to 4.9, in eighty |
 
-The table now has a key, so that runs repeat. On a real worker, two runs of the first of those builds failed `tests/test_overload.py`'s drill, and it has not been run since.
+The table now has a key, so that runs repeat. On a real worker, two runs of the first of those builds failed `tests/capacity/test_overload.py`'s drill, and it has not been run since.
 
 With twenty rows a second, each of them dear, the first version of that test said more about the quotas' cap on a row's cost than about anything else.
 

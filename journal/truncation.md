@@ -39,7 +39,7 @@ Since `e96da37d` the choice allows for that. That last rule was not timed, and t
 `peers/run winners --cores 4` deletes 400,000 bids at random, as many from the top, whole small groups, and a million from the top at once. With all rows stored, the
 worst staleness was 1.00, 1.21, 0.99 and 2.10 s, and the workers took 5.1, 7.8, 2.0 and 5.2 core-seconds. With truncation it is 1.00, 1.12, 0.97 and **4.58 s,** and 6.0, 15.2, 1.5 and 23.9 core-seconds.
 The last attack passes the halfway mark and the fence before the rebuild gets any time, so three epochs sort all rows. That work grows with the table, and **is not mended.**
-Keeping a larger share would only make it rarer; a refill that stops at a second, deeper fence would bound it. `tests/test_truncation.py` checks such deletions for exactness only.
+Keeping a larger share would only make it rarer; a refill that stops at a second, deeper fence would bound it. `tests/views/test_truncation.py` checks such deletions for exactness only.
 
 ## What the tests found
 

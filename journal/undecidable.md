@@ -75,7 +75,7 @@ Temporary views of those tables would be found alone, but would keep their owner
 
 ## What earlier releases didn't store
 
-`tests/test_left_by_releases.py` makes each of these with the old binaries.
+`tests/connectors/test_left_by_releases.py` makes each of these with the old binaries.
 
 | case | one history | another, with the same store |
 | --- | --- | --- |

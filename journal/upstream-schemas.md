@@ -118,7 +118,7 @@ unreadable for that long.
 
 ## Can the fuzzer fail?
 
-`CDC_FUZZ=100 pytest tests/test_cdc_fuzz.py -n 4` follows 16 random tables for each of 100 fresh seeds. It also fails for an error or a second copy that has
+`CDC_FUZZ=100 pytest tests/connectors/test_cdc_fuzz.py -n 4` follows 16 random tables for each of 100 fresh seeds. It also fails for an error or a second copy that has
 no cause, or else refusing everything would pass. It found no wrong answer, so seven mistakes were planted, each against the seeds 0 to 7.
 
 | mistake | caught |

@@ -50,7 +50,7 @@ A flood waits at the gate, so it never becomes the steady rate. The gain was **n
 
 ## Views that waited for nothing
 
-These are the tests of `tests/test_waits.py`.
+These are the tests of `tests/views/test_waits.py`.
 
 | wait | what was tried | result |
 | --- | --- | --- |

@@ -13,4 +13,4 @@ stores the zone of its author: a materialized one computes in it for good, and a
 | Refuse whatever depends on the zone | That is `now() - interval '1 day'`, `current_date`, and a `timestamp` column with `DEFAULT now()`. Finding each such step is most of the work of computing it. |
 | Keep the zone in the evaluator's context | Every view, edit and constant would need it carried along, and two equal expressions could differ. |
 
-`tests/test_zones.py` compares with PostgreSQL. So does the fuzzer of functions, with `PGDATESTYLE=ISO PGTZ=America/New_York`.
+`tests/language/test_zones.py` compares with PostgreSQL. So does the fuzzer of functions, with `PGDATESTYLE=ISO PGTZ=America/New_York`.

@@ -18,8 +18,8 @@ from file_forms_speed import CHECK, FLAT, ROWS
 from harness import Cluster
 from harness.iceberg import local_catalog
 from load_speed import processor_seconds
-from test_delta_tables import VECTORS, actions, delete_by_vector
-from test_iceberg_tables import add_deletes
+from loading.test_delta_tables import VECTORS, actions, delete_by_vector
+from loading.test_iceberg_tables import add_deletes
 
 FILES = 8
 

@@ -7,4 +7,4 @@
   rows that haven't changed since, and tests only the others (`dataflow/write/search.rs`).
 - **Also checked.** `ON CONFLICT` and the deletions of a retention are edits too. Two equal statements don't share one search's draws.
 - **Cost.** Costly edits at once take longer in all. `clock_timestamp()` in the condition on a large table is the time of the search.
-- **Tests.** In `tests/test_freshness.py`, those of costly updates, of a cheap one between them, and of deletions at random; `test_a_random_condition_decides_each_row_once_for_each_statement_also_if_the_row_changes_meanwhile`.
+- **Tests.** In `tests/capacity/test_freshness.py`, those of costly updates, of a cheap one between them, and of deletions at random; `test_a_random_condition_decides_each_row_once_for_each_statement_also_if_the_row_changes_meanwhile`.

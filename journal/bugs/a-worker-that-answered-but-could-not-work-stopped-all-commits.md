@@ -9,4 +9,4 @@
   leaves nobody out. A worker that is slower than the others, but passes its probes, stays.
 - **Cost.** New messages between nodes. A newcomer stores and reads 16 KiB before it gets partitions, and each link to a leader begins with 32 KiB each way. A worker whose
   requests take over a second makes such a probe each second. A disk that answers nothing for 5 s, on one worker alone, now costs a recovery.
-- **Tests.** `control/scenarios/health.rs`; "Who is left out" in `tests/test_partial_failures.py`; `test_a_worker_whose_objects_alone_go_to_a_copy_is_left_out`; the simulation's seeds from 4,000,000.
+- **Tests.** `control/scenarios/health.rs`; "Who is left out" in `tests/faults/test_partial_failures.py`; `test_a_worker_whose_objects_alone_go_to_a_copy_is_left_out`; the simulation's seeds from 4,000,000.

@@ -7,6 +7,6 @@
   errors of all that comes before the probe were counted again.
 - **Fix.** A rescan counts no errors before the probe whose input has changed, as they don't depend on it.
 - **Also checked.** Errors in the join's condition, between two joins, and in outer joins and `EXISTS`, broadcast or not.
-  `tests/test_lifecycles.py` has these shapes.
+  `tests/views/test_lifecycles.py` has these shapes.
 - **Cost.** None.
 - **Tests.** `test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone`.

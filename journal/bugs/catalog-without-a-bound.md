@@ -8,4 +8,4 @@
 - **Also checked.** Defaults, wide tables, long lists, and a chain of 850 views. A block's commands weren't counted as its memory, and an `ALTER
   TABLE` of many columns sent all columns once for each.
 - **Cost.** `54000` beyond that limit, or 256 MiB. Workers tell the leader their memory, which changes the protocol.
-- **Tests.** `tests/test_catalog_size.py`.
+- **Tests.** `tests/capacity/test_catalog_size.py`.

@@ -6,4 +6,4 @@
 - **Fix.** It is created once, and read again at the end. A folder must have it before and after each write, and so must a restore's store have its own. Until that file is written, the folder must keep its device and inode: without that, a repeated attempt claimed the bare mount point.
 - **Also checked.** New folders were never synced in their parents; they are now. Such files can now be made on a bucket without conditional `PUT`s, which could have no backups, sources or sinks.
 - **Cost.** Two more looks at a folder for each object.
-- **Tests.** `tests/test_backup_places.py`; `test_a_bucket_without_conditional_puts_can_be_backed_up`.
+- **Tests.** `tests/storage/test_backup_places.py`; `test_a_bucket_without_conditional_puts_can_be_backed_up`.

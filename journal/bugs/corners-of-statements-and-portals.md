@@ -13,4 +13,4 @@
 
 - **Left.** Three leads are errors that change nothing: `lead(100 / x, 600, 0)` evaluates its argument for all rows, a `RANGE` whose end overflows a float gives `22003`, and `ON CONFLICT DO UPDATE ... WHERE false` gives `21000` for a key that the statement repeats.
 - **Cost.** A shown view that has a `*` and groups by its table's primary key alone gets `42803` when it is run, as a `WITH` query has no key.
-- **Tests.** [test_corners.py](../../tests/test_corners.py), `test_a_blank_char_is_cast_to_a_space`.
+- **Tests.** [test_corners.py](../../tests/language/test_corners.py), `test_a_blank_char_is_cast_to_a_space`.

@@ -6,4 +6,4 @@
 - **Fix.** [Sizes include the padding](../row-sizes.md). It is packed once, for any number of rows, and a block is negated without being unpacked. A batch gets the value a pass at a time, whenever its stream was opened.
 - **Also checked.** Backfills, joins, replicas for scanners, and the probe of a write under damage. Merged blocks shrank to one row each, with a copy of the default; they are now larger than their overhead.
 - **Cost.** Blocks and manifests have new fields. Such a default may have 64 KiB (`54000`), as manifests and merged blocks repeat it.
-- **Tests.** `tests/test_row_sizes.py`, under "The default of an added column".
+- **Tests.** `tests/capacity/test_row_sizes.py`, under "The default of an added column".

@@ -10,4 +10,4 @@
   A bulk change's readers get less time after long puts. The fixed costs of several tables once added up to shrink all quotas; they no longer do.
   **Still open:** quotas lag by two intakes, so rows that suddenly cost over twice as much overfill both. So did floods that begin on many tables at once. A pool for all of a worker's tables was tried: fewer views trailed, but the others were later. They now [share one intake](floods-that-began-together.md).
 - **Cost.** A flood's throughput is lower where fixed costs are high, as epochs no longer grow. A large write makes its own table's views trail, and the next one waits for them. Frames between workers have a new field.
-- **Tests.** In `tests/test_freshness.py`, those of one large insert, one large delete, a flood and a drop in an overload; `test_a_stream_whose_every_batch_spills_waits_for_its_views`; and the unit tests of those three files.
+- **Tests.** In `tests/capacity/test_freshness.py`, those of one large insert, one large delete, a flood and a drop in an overload; `test_a_stream_whose_every_batch_spills_waits_for_its_views`; and the unit tests of those three files.

@@ -8,4 +8,4 @@
   the step is interrupted, the error is `40003` (`gateway/files/new_file`). A transaction that has exported is not run again.
 - **Also checked.** A folder's last sync. A store that ignores the condition leaves a window of one request.
 - **Cost.** One more request for each export.
-- **Tests.** `tests/test_unknown_outcomes.py`.
+- **Tests.** `tests/transactions/test_unknown_outcomes.py`.

@@ -6,4 +6,4 @@
 - **Fix.** Listings run beside the rounds, and what is condemned is deleted whatever else has failed (`node/coordinator/collect`). A bulk deletion that fails is followed by plain `DELETE`s (`store/bucket/delete`).
 - **Also checked.** The copies of the log's entries are deleted the same way.
 - **Cost.** Objects that only a listing finds may stay a second longer. Such a bucket gets one futile request for each 16 objects.
-- **Tests.** `tests/test_garbage.py`.
+- **Tests.** `tests/storage/test_garbage.py`.

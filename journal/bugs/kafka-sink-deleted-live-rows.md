@@ -6,4 +6,4 @@
 - **Fix.** `CREATE SINK` refuses a key that is spelt otherwise than its predecessor's. A sink without a checkpoint finds the count of partitions from where the keys are (`kafka/sink/partitions`). Wherever two keys may be one to a reader, tombstones go first, with an earlier timestamp.
 - **Also checked.** That order also mends a running sink whose `numeric`, float or `interval` key only changes its spelling, a change of format, and a key that a stranger has put in the wrong partition.
 - **Cost.** A round that reads back, or has a key of those types, reads its changes and rows twice. A new sink reads a topic that has messages three times.
-- **Tests.** `tests/test_kafka_sink_successors.py`.
+- **Tests.** `tests/connectors/test_kafka_sink_successors.py`.

@@ -19,4 +19,4 @@
   Two neighbours came with it: `pg_dump` writes the clause after the `DEFAULT`, where the parser took it for a part of that expression; and a `RETURN` body must see its parameters in the default.
   Older stores never recorded the clause, so their columns need an `ALTER`.
 - **Cost.** A batch that is all ASCII takes the old kernels, after one pass over its bytes, and so does each such row in a regular expression. Not timed.
-- **Tests.** `tests/test_letters.py`.
+- **Tests.** `tests/language/test_letters.py`.

@@ -6,4 +6,4 @@
 - **Fix.** The rule is off, like two others of its kind (`sql/read`).
 - **Also checked.** Of 1,056 generated queries with windows and limits, the six that were wrong all had this form.
 - **Cost.** A read of the first few groups by a key, a `min` or a `max` now holds all groups. Not timed.
-- **Tests.** `tests/test_top_groups.py`.
+- **Tests.** `tests/language/test_top_groups.py`.

@@ -6,4 +6,4 @@
 - **Fix.** No wildcard enters such a folder. An empty object with others beneath it is a marker.
 - **Also checked.** A partition such as `_day=1` was silently left out of a whole folder, and is now read, as Spark does.
 - **Cost.** None.
-- **Tests.** `tests/test_parquet_values.py`.
+- **Tests.** `tests/loading/test_parquet_values.py`.

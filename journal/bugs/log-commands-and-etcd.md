@@ -6,4 +6,4 @@
 - **Fix.** A read tries each member. A command's append gives up after 20 s. A position from before the kept terms counts as the cluster's own, whose id must still match.
 - **Also checked.** Members in another order counted as another site; locations are now compared as sets.
 - **Cost.** A read of an etcd whose three members are all silent fails after 6 s, not 2.
-- **Tests.** `tests/test_log_commands.py`; `a_log_from_before_the_terms_that_a_lineage_keeps_is_rebuilt`.
+- **Tests.** `tests/storage/test_log_commands.py`; `a_log_from_before_the_terms_that_a_lineage_keeps_is_rebuilt`.

@@ -6,4 +6,4 @@
 - **Fix.** Both keep the entry's bytes (`store/log/mirror`, `store/backup`).
 - **Also checked.** A leader that restarted with the newer binary claimed the log at once, to the same effect. Now a coordinator that finds an older log, and workers of another release, first watches the store for 10 s for their leader. Waiting for those workers to go would have stopped the upgrade of a copy of their store for ever. `rebuild-log` makes a new entry, and so still writes its own format.
 - **Cost.** One more read of the log for each claim. An upgrade waits 10 s if an old worker was left running.
-- **Tests.** `tests/test_mixed_releases.py`.
+- **Tests.** `tests/storage/test_mixed_releases.py`.

@@ -1,7 +1,7 @@
 # In an overload, views returned out of rank, and a new one waited for minutes
 
 - **Showed as.** Of ten equal views at half speed, `v6` was back while `v5` trailed, in two runs of four. With the first of these fixes, a `CREATE` on an overloaded cluster still had no answer after five minutes.
-- **Found by.** `tests/test_overload.py`.
+- **Found by.** `tests/capacity/test_overload.py`.
 - **Cause.** Each shed view was urgent for its first five seconds of steps, and so went ahead of older ones that had used theirs. A trial's noise could also favour the younger.
   A shed view that caught up and then failed its trial counted as returning, which gave new views ten minutes.
 - **Fix.** Shed views take their steps by rank alone (`dataflow/runtime/scheduler.rs`), and only a clearly cheaper one passes a trial ahead of an older. Once their backlogs together have grown for 10 s,

@@ -6,4 +6,4 @@
 - **Fix.** A float is widened first, and a whole one keeps all its digits. A fraction of zeros is dropped for an integer. Infinity is refused. An `INT96` is read as bytes (`gateway/files/int96`).
 - **Also checked.** Lists of these.
 - **Cost.** None.
-- **Tests.** `tests/test_parquet_values.py`.
+- **Tests.** `tests/loading/test_parquet_values.py`.

@@ -14,4 +14,4 @@
 - **Tests.** `test_a_backfill_counts_each_row_once_when_a_view_that_it_reads_is_replaced_by_a_deeper_one`,
   `test_workers_live_when_a_view_that_a_backfill_reads_is_replaced_by_a_shallower_one`,
   `scan_positions_are_never_taken_up_by_other_flows_than_made_them`, `a_view_does_not_run_on_once_its_input_has_another_key`, and
-  `tests/test_lifecycles.py`.
+  `tests/views/test_lifecycles.py`.

@@ -1,7 +1,7 @@
 # Rows that turned costly in a flood made two long epochs in a row
 
 - **Showed as.** All views were over 5 s stale when a flood's rows came to cost 2.5 times as much.
-- **Found by.** `tests/test_freshness.py`; it was a known issue.
+- **Found by.** `tests/capacity/test_freshness.py`; it was a known issue.
 - **Cause.** An epoch is filled while the one before it runs, so two were filled before either had shown the new cost.
 - **Fix.** As an epoch begins, the batches that no longer fit the quotas stay for the next one (`node/worker/inbox.rs`). Each producer's keep their order, and so do all connectors' together.
   A batch stays only once, and never for a `FLUSH`.

@@ -9,5 +9,5 @@
   The whole resident size counts, and threads trim their heaps when memory is short. After `53200` a session waits for that statement's tasks to end.
 - **Also checked.** The peak of every test of memory. A flood of sessions that each kept a little came to 1.25 times, so none may add to what it keeps while the node is far over.
 - **Cost.** Work gives way at `--memory`, and not at an eighth above it. Reads on a full worker are slower, and `53200` can come later.
-- **Tests.** `test_a_read_of_one_large_partition_stays_within_memory`, and in `tests/test_hostile_clients.py`: `test_many_large_windows_at_once_stay_within_memory`,
+- **Tests.** `test_a_read_of_one_large_partition_stays_within_memory`, and in `tests/capacity/test_hostile_clients.py`: `test_many_large_windows_at_once_stay_within_memory`,
   `test_a_window_that_could_never_fit_is_refused_before_it_has_filled_the_memory`, `test_the_largest_statement_gives_way_and_its_session_and_all_others_go_on`.

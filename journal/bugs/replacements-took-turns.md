@@ -6,4 +6,4 @@
 - **Fix.** One waits only if the swap of either would change what the other has built.
 - **Also checked.** If a common reader is created meanwhile, the younger replacement gives up its shadows, and waits.
 - **Cost.** More shadows may be built at once. Each is admitted like any backfill.
-- **Tests.** `tests/test_replacements_at_once.py`.
+- **Tests.** `tests/views/test_replacements_at_once.py`.

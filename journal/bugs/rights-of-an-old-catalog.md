@@ -10,4 +10,4 @@
   A writer could also drop a sink by cancelling the `CREATE` of the view under it. That cancellation now carries the login too.
 - **Cost.** Each `FETCH`, and each statement of a `READ ONLY` transaction, reads the commit log once, and gets `57P03` while that is down. Commands and
   writes between nodes carry the login. A cancelled view that its user may not drop stays, with `40003`.
-- **Tests.** In `tests/test_security.py`, from `test_a_dropped_admin_cant_create_another` through `test_a_writer_cant_drop_a_sink_by_cancelling_its_view`.
+- **Tests.** In `tests/security/test_security.py`, from `test_a_dropped_admin_cant_create_another` through `test_a_writer_cant_drop_a_sink_by_cancelling_its_view`.

@@ -5,4 +5,4 @@
 - **Cause.** A staging table was an ordinary table, and Flight took any schema.
 - **Fix.** `Catalog::find` passes over staging tables, and `pg_catalog` omits them and others' temporary tables. Flight refuses temporary schemas.
 - **Also checked.** `seamline.storage` still shows their sizes, as operators must account for space.
-- **Tests.** `tests/test_private_tables.py`, `test_no_stream_writes_to_a_sessions_temporary_table`.
+- **Tests.** `tests/security/test_private_tables.py`, `test_no_stream_writes_to_a_sessions_temporary_table`.

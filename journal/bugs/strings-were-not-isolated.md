@@ -9,4 +9,4 @@
   that `ON CONFLICT` passes over are checked at the commit.
 - **Also checked.** After an `ALTER TABLE`, where no predicate fits, an isolated `UPDATE` or `DELETE` runs at the commit, as a bulk statement.
 - **Cost.** An isolated string that queries and writes gets `0A000`, as such a block does.
-- **Tests.** `tests/test_isolation.py`.
+- **Tests.** `tests/transactions/test_isolation.py`.

@@ -6,4 +6,4 @@
 - **Fix.** Both times become intervals first. `VERIFY` compares with the query as it is written. An upgrade binds the query of such a view again, and builds it and its readers anew (`core/catalog/migrate`, `sql/bind/statement/upgrade`). Its stored plan can't be mended in place, as `localtime - interval '8 hours' < starts` rightly has the same.
 - **Also checked.** The rewrite holds for dates and for timestamps of any precision, which don't wrap.
 - **Cost.** One rebuild of each view that reads the clock, has a `time`, and adds or subtracts an interval.
-- **Tests.** `tests/test_time_of_day.py`.
+- **Tests.** `tests/views/test_time_of_day.py`.

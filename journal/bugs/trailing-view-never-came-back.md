@@ -9,4 +9,4 @@
 - **Cost.** A view's state is held twice meanwhile. `CREATE OR REPLACE` also takes as long as its readers' backfills, and is refused if one of them is. Replacements that have readers
   are swapped in one at a time. An outgrown join stores its large side. A hopeless view fails later. The formats of the catalog and of reports change.
 - **Open.** The test of the outgrown join still failed on a debug build and a crowded machine, and has not been run otherwise.
-- **Tests.** `tests/test_catching_up.py`, `control/src/scenarios/shadows.rs`, and the simulation.
+- **Tests.** `tests/capacity/test_catching_up.py`, `control/src/scenarios/shadows.rs`, and the simulation.

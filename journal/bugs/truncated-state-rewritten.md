@@ -6,4 +6,4 @@
 - **Fix.** Merges drop the rows beyond a fence, and the policy counts only retractions that may cancel. [The options and figures](../rewritten-state.md).
 - **Elsewhere.** The policy also rewrote wide rows for each few narrow changes, and moved idle runs from one dying object to the next. Both are fixed.
 - **Upgrade.** No stored form changes. An existing view stops rewriting at once, and sheds its dead rows at its next whole merge.
-- **Tests.** `crates/store/tests/compaction.rs`, the last two of `tests/test_truncation.py`, and three planted mistakes with `fence` in their names.
+- **Tests.** `crates/store/tests/compaction.rs`, the last two of `tests/views/test_truncation.py`, and three planted mistakes with `fence` in their names.

@@ -10,4 +10,4 @@
   that streams keep. All are now charged.
 - **Cost.** A client's allocations take 8 bytes more, and a window copies its input once more. A window that doesn't fit gets `53200`, and a client that keeps too much on a full worker loses its connection.
   A stream may then end with `UNAVAILABLE`, and an answer over HTTP may come without its rows.
-- **Tests.** `tests/test_hostile_clients.py`, under "Memory"; `test_a_read_of_one_large_partition_stays_within_memory`; `core/memory`. Every cluster of the tests now watches all its nodes.
+- **Tests.** `tests/capacity/test_hostile_clients.py`, under "Memory"; `test_a_read_of_one_large_partition_stays_within_memory`; `core/memory`. Every cluster of the tests now watches all its nodes.

@@ -4,4 +4,4 @@
 - **Found by.** A model that used the system as a data team would.
 - **Cause.** The status probed only tables with a source, and passed their errors on to views by rules of its own. So it also missed dropped columns, renamed labels and plain views.
 - **Fix.** The status [runs the checks of a read](../unreadable-status.md).
-- **Tests.** `tests/test_unreadable.py`.
+- **Tests.** `tests/views/test_unreadable.py`.

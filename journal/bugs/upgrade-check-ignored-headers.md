@@ -4,4 +4,4 @@
 - **Found by.** An independent tester, a model.
 - **Cause.** The check read the topic again without its headers. A `__debezium.` header may be all that shows the producer, and format 30 noted it only for tables with arrays.
 - **Fix.** A topic that is read again keeps that mark. A store of format 31 is checked again, if its table has seen any sign of Debezium since.
-- **Tests.** `test_a_default_is_withheld_where_only_a_header_shows_debezium`, in `tests/test_debezium_declarations.py`.
+- **Tests.** `test_a_default_is_withheld_where_only_a_header_shows_debezium`, in `tests/connectors/test_debezium_declarations.py`.

@@ -8,4 +8,4 @@
   pages over runs of unlike rows, and views that catch up on rows far wider than those that are left. All had the fault.
 - **Cost.** Frames have new fields. The views on a table that spills trail, and nothing commits while that epoch runs. `ON CONFLICT DO UPDATE` has the limit of an `UPDATE` (`54000`),
   and any `ON CONFLICT` takes one row for each 320 bytes of `--memory`.
-- **Tests.** `tests/test_row_sizes.py`, under "The rows that a write replaces". Half of the simulation's seeds send puts in passes, and spill them.
+- **Tests.** `tests/capacity/test_row_sizes.py`, under "The rows that a write replaces". Half of the simulation's seeds send puts in passes, and spill them.

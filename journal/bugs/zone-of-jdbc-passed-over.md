@@ -13,4 +13,4 @@
 - **Cost.** In such a session, `0A000` for two things that [clients.md](../../docs/clients.md) lists, and `22023` for a zone that is unknown. Its views compute in its zone, and so differ
   from the same text in UTC; `SHOW CREATE` says so, by `WITH (timezone = ...)`. A series by days is one array there, of at most 64 MiB, and a view with `RANGE` by days
   recomputes whole partitions, as by months. The catalog's format changes.
-- **Tests.** `tests/test_zones.py`, `test_the_zone_that_jdbc_sends_is_honoured`.
+- **Tests.** `tests/language/test_zones.py`, `test_the_zone_that_jdbc_sends_is_honoured`.

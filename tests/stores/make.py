@@ -14,9 +14,9 @@ from xml.etree import ElementTree
 
 import psycopg
 
+from clients.test_subscribe import Subscriber
 from harness import Cluster, seamline, until
 from harness.bucket import Bucket
-from test_subscribe import Subscriber
 
 from . import contents
 from .world import LOG_KEY, PASSWORDS, TOPIC, ask_etcd, send_batches, upstreams

@@ -1,0 +1,1 @@
+"""Freshness, overload and memory: what happens near a cluster's limits."""

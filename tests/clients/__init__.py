@@ -1,0 +1,1 @@
+"""The protocols, with stock drivers and tools, and what operators watch."""

@@ -1,0 +1,1 @@
+"""Kafka and PostgreSQL as sources and sinks, and Flight streams."""

@@ -1,0 +1,1 @@
+"""Nodes, disks, clocks and networks that fail."""

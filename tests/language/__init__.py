@@ -1,0 +1,1 @@
+"""SQL's functions, types and clauses, compared with PostgreSQL."""

@@ -1,0 +1,1 @@
+"""Logins, rights, and what one user may learn of or take from another."""

@@ -1,0 +1,1 @@
+"""What is stored: durability, damage, backups, garbage and upgrades."""

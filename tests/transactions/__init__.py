@@ -1,0 +1,1 @@
+"""Writes and transactions: their atomicity, isolation and size."""

@@ -1,0 +1,1 @@
+"""Building views and keeping them exact: backfills, indexes, joins and plans."""
