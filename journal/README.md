@@ -25,6 +25,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
+| [bands-and-arrays](bands-and-arrays.md) | subqueries over a band of time, and joins on arrays |
 | [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
 | [rewritten-state](rewritten-state.md) | state that was rewritten without shrinking |
 | [join-state](join-state.md) | group joins, broadcast range joins, and a cheaper guard against overflow |
@@ -33,7 +34,9 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [idioms](idioms.md) | parts of lists, windows over whole partitions, `HOP` and filtered distinct counts, rewritten to cheaper plans |
 | [stage-latency](stage-latency.md) | why a stage with no rows took 30 ms, and now takes 5 |
 | [less-waiting](less-waiting.md) | one barrier for each stage, and admission without a trial |
+| [waiting-for-a-view](waiting-for-a-view.md) | combined shipments, steps during epochs, and data epochs spaced by their work |
 | [backfill-costs](backfill-costs.md) | the processor time of sorting, packing and merging in a backfill |
+| [ready-beside-duckdb](ready-beside-duckdb.md) | each suite's time to ready; a pool of blocks for small workers; no large broadcasts by keys of text |
 | [explain](explain.md) | what a view will cost, before it is built |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
@@ -43,7 +46,9 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [who-goes-first](who-goes-first.md) | steady rates, trailing views before backfills, and views that waited for nothing |
 | [shedding](shedding.md) | making the youngest views trail under overload, and when they return |
 | [overload](overload.md) | holding back writers in place of shedding views, and limits for owners |
+| [admission-at-the-edges](admission-at-the-edges.md) | small views in a full cluster, streams that never fitted, owners' limits, and cold epochs |
 | [slow-workers](slow-workers.md) | each detector against its absence, the one rule, and how starvation is measured |
+| [stalled-disks](stalled-disks.md) | which calls waited for the cache's disk, and what they do now |
 | [disturbances](disturbances.md) | disturbances and overload, traced |
 | [standing-loads](standing-loads.md) | which loads shed views, and where the time goes near capacity |
 | [progress](progress.md) | views that wait: lanes, a reservation, and one clock |
@@ -93,8 +98,10 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [rebalancing](rebalancing.md) | workers that join and leave |
 | [orphans](orphans.md) | the loss of neighbours moves only their partitions |
 | [partial-handovers](partial-handovers.md) | handovers in steps, and a rolling restart traced |
+| [paced-prefetches](paced-prefetches.md) | why prefetches are cut into ranges, so that they clog no path to the bucket |
 | [resumption](resumption.md) | streams and loads that outlast a generation |
 | [files-as-they-are](files-as-they-are.md) | nested Parquet, JSON Lines, missing columns, partitions of CSV and `ON_ERROR`, timed beside DuckDB |
+| [table-formats](table-formats.md) | Delta Lake and Iceberg: the crates and their build time, deletes, speed, and checks against other writers |
 
 | size | |
 | --- | --- |
@@ -115,6 +122,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [following-changes](following-changes.md) | second homes that follow only what a commit has changed |
 | [cost-of-an-epoch](cost-of-an-epoch.md) | the profile under 900 views; memos of stored runs, an index of flows, and what a log of bundles would gain |
+| [write-ahead-log](write-ahead-log.md) | many views' small changes are stored as one record for each epoch, and become runs every eighth commit |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
@@ -130,6 +138,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
 | [selection-by-rank](selection-by-rank.md) | percentiles and modes that don't read their groups |
 | [neighbours-of-a-change](neighbours-of-a-change.md) | windows that seek in all their changed partitions at once |
+| [distant-rows](distant-rows.md) | a running maximum, and `IGNORE NULLS`, over one long series |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [transactions](transactions.md) | Transactions of several writes |
@@ -138,6 +147,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [one-commit](one-commit.md) | Definitions with writes, and transactions larger than memory |
 | [starvation](starvation.md) | Reserved rows, corrected counts and large upserts in query strings |
 | [ordinary-sql](ordinary-sql.md) | calendars, the date in a view, recursion, functions and lesser types |
+| [everyday-sql](everyday-sql.md) | `QUALIFY`, `arg_max`, `try_cast` and more, without new operators |
 | [zones](zones.md) | the time zone that JDBC asks for |
 | [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [generated keys](generated-keys.md) | why a `serial` number never replaces a row |

@@ -50,8 +50,9 @@ The last were those on slow hosts. Without a fault a commit was 3.0 s stale: a p
 
 1. **One slow epoch held the writers.** The generation after the loss committed within 2 s. But a worker that had gained partitions needed 3.8 s for its first epoch, so the last 37 views were stopped as having turned costly.
    That cut their tables to 3% of their streams for 8 s, while cores were idle.
-2. **The cluster didn't see the queue at the producers.** It estimated that from how long a table had been behind, and each generation began that afresh. After the leader's death the estimate read 0 to 0.5 s with 45 s queued.
-   So backfills got half the time, and credits held an epoch to about the steady rate: the queue stood until the load ended. We first took the staleness for that of views that trailed; none did by then.
+2. **A stream could hardly go faster than its load.** A batch of over 16 KiB made a round trip of its own, from the worker that took it in to the producer's home. Forty a second were due, and a slow host managed 40 to 90.
+   So 45 s stood queued at one producer until the load ended, where the cluster couldn't see it: its own estimate read 0 to 0.5 s. We first blamed views that trailed, and then the credits.
+   But once the load had ended, that one stream came in at a flat 5 MB/s, and never called for an epoch. A delay of 15 ms between two workers [reproduces it](admission-at-the-edges.md).
 3. **Slow workers stayed,** as several were slow at once, or as "the others aren't ready to take over".
 4. **Commits waited for a cache's disk** again, for 10 s.
 5. **Merges write six times what flushes do:** about 20 MB/s for each worker, against 3.5. Second homes fetch all of that, which is two thirds of what a worker receives.

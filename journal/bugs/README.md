@@ -452,6 +452,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Settings were accepted and ignored](settings-ignored.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
+- [Some functions lost their arguments' collation](functions-lost-a-collation.md)
 - [Some of Debezium's false values were served](debezium-values-that-looked-right.md)
 - [Some short texts took exponential time to parse](parsing-took-exponential-time.md)
 - [Some valid SQL that is lacking was called a mistake](lacking-syntax-called-wrong.md)
@@ -494,6 +495,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
 - [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
+- [The scrubber put back objects that were being collected](scrubber-restored-collected-objects.md)
 - [The search of a DELETE ran a costly condition inside epochs, and stopped all commits](search-held-up-epochs.md)
 - [The shares of memory added up to more than the whole](shares-added-up-to-more-than-the-memory.md)
 - [The status gave `57P03` if the store failed just after DDL](status-after-ddl-in-an-outage.md)
@@ -532,6 +534,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
+- [`COPY` could misread CSV beneath a partition's folder](csv-in-partitions-misread.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`COPY` loaded the dead files of Delta Lake and Iceberg tables](copy-loaded-dead-files.md)
 - [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
