@@ -56,3 +56,7 @@ The last were those on slow hosts. Without a fault a commit was 3.0 s stale: a p
 3. **Slow workers stayed,** as several were slow at once, or as "the others aren't ready to take over".
 4. **Commits waited for a cache's disk** again, for 10 s.
 5. **Merges write six times what flushes do:** about 20 MB/s for each worker, against 3.5. Second homes fetch all of that, which is two thirds of what a worker receives.
+
+## The second run
+
+**The question,** written before the run: each of those five causes has had a change, tried only on one machine. On the same day, which of them are gone, and are views still exact with steps that run during epochs and with the write-ahead log?
