@@ -8,7 +8,6 @@ from random import Random
 
 import duckdb
 import pytest
-import test_fuzz
 
 from fuzz import Queries
 from fuzz.calls import ask, quote
@@ -16,6 +15,7 @@ from fuzz.schema import Column
 from harness import outcome, patiently, refused
 from harness.dumps import dump, restore
 from harness.oracle import Oracle
+from views import test_fuzz
 
 EVENTS = """CREATE TABLE events (id int PRIMARY KEY, usr int, kind int, tick int, note text, lat float8, lon float8)"""
 FILL = """INSERT INTO events SELECT n, n * n % 23, nullif(n * 7 % 11, 3), n * 13 % 17,
