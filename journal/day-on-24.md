@@ -35,7 +35,7 @@ Views took 2.4 to 114 s, and 14 at the median. These are the phases of the eight
 
 |  | half, s | 90% | last | computing | sending | on disk | stolen | for an epoch | for an upload | for other workers | for the rest | most often last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| defined | 4.23 | 4.31 | 4.52 | 19 | 7 | 0 | 11 | 47 | 5 | 1 | 11 | worker 10 (3), worker 17 (3) |
+| defined | 4.23 | 4.31 | 4.52 | 19 | 8 | 0 | 11 | 47 | 5 | 1 | 11 | worker 10 (3), worker 17 (3) |
 | stage 1: scanned | 1.99 | 2.59 | 3.53 | 42 | 8 | 0 | 8 | 20 | 2 | 18 | 2 | worker 4 (2), worker 10 (2) |
 | stage 1: delivered | 2.60 | 4.28 | 5.98 | 19 | 9 | 0 | 8 | 20 | 14 | 27 | 3 | worker 17 (3), worker 15 (2) |
 | later stages: scanned | 6.39 | 7.03 | 9.04 | 23 | 8 | 0 | 8 | 33 | 6 | 7 | 15 | worker 4 (3), worker 17 (2) |
@@ -60,3 +60,31 @@ The last were those on slow hosts. Without a fault a commit was 3.0 s stale: a p
 ## The second run
 
 **The question,** written before the run: each of those five causes has had a change, tried only on one machine. On the same day, which of them are gone, and are views still exact with steps that run during epochs and with the write-ahead log?
+
+One run, seed 2402, of the code with those changes, on other machines. **It failed, and was stopped at second 515.** By then 15 new views were ready, and 11 had been refused for overload.
+No view was checked: we ended the benchmark in order to verify them at rest, and it dropped its views as it ended.
+
+| | the first run | the second |
+| --- | --: | --: |
+| loading the rows; building the 900 views, s | 56; 145 | 78; 237 |
+| from second 200 to 260: the median worker's cores | 0.90 | 1.05 |
+| an epoch's work, ms: the median worker; the slowest | 234; 726 | 348; 1,115 |
+| a commit's staleness, s | 3.6 | 4.6 |
+| staleness after the machine was destroyed, s | 49 | 119, and rising |
+| views that trailed | about 40 | none when we looked |
+| objects "repaired" by mistake | 8 | 0 |
+
+The machines were probably slower: on one machine, side by side, with 30M rows for one worker, a change cost 35.2 µs and 681 bytes before, and 33.7 and 613 after. So the two runs don't show what the changes gain or cost.
+In particular, steps that run during epochs may hurt a worker whose idle cores exist only on paper. We have not measured that.
+
+### What stands in the way
+
+**Some worker always had a slow host, and such a worker can't carry a share.** It got 1.5 or 1.6 cores, and a share needs 1.05 for the process and 0.4 for the network, with nothing for backfills or a backlog.
+It took three to four times as long for an epoch as the median worker, so epochs took 2 s, and the cluster took in less than the load while the median worker had three cores idle.
+
+1. **Leaving it out doesn't help.** We killed worker 11, which had set every epoch for minutes. Then worker 14 did, and then 19, and each now had a larger share.
+2. **It is seldom left out.** The rule asks that it stand out from the next slowest, and that its successors be warm. But while views are late, the leader holds back the warming of second homes, so they stay cold. After worker 11's death one successor needed 13 s for its first epoch.
+3. **Shares are equal.** [Weights](stragglers.md) were deleted, as they lost to eviction with one slow worker among sound ones. That trial had no case of several slow workers that change.
+
+So on such machines either shares must follow speed, and move within seconds; or a share must cost about half as much; or the load must be half. Most of a slow worker's time goes to work that no epoch waits for: merges, following its neighbours, and backfills.
+It could put those off while it is the slowest. **The day on 120 was not run,** as it would only have more slow hosts.
