@@ -216,8 +216,13 @@ def test_an_empty_table_loads_and_a_repeated_key_does_not(lake, folder):
     write_deltalake(folder, pa.table({"id": [1, 1]}))
     with refused("23505", "repeat a key"):
         lake.load("id int PRIMARY KEY", folder, DELTA)
+    with refused("23505", "1 of the rows repeat a key"):
+        lake.load("n serial, id int PRIMARY KEY", folder, DELTA, "(id)")
+    assert len(lake.load("n serial PRIMARY KEY, id int", folder, DELTA, "(id)")) == 2
     DeltaTable(folder).delete()
     assert lake.load("id int PRIMARY KEY", folder, DELTA) == []
+    write_deltalake(folder, pa.table({"id": [1, 2]}), mode="append")
+    assert len(lake.load("n serial, id int PRIMARY KEY", folder, DELTA, "(id)")) == 2
 
 
 def test_what_is_not_supported_is_refused_by_name(lake, folder):

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import random
 import shutil
 import threading
 import uuid
@@ -194,6 +195,27 @@ def test_a_column_that_a_file_lacks_has_its_partitions_value_or_its_initial_defa
     assert lake.load(columns, table.location(), ICEBERG) == [by_id(rows)[0] | {"id": id} for id in (1, 2)]
 
 
+def test_a_default_of_type_double_is_exact_to_its_last_bit(lake, create):
+    table, randomly = create(pa.table({"id": [1]})), random.Random(1)
+    defaults = {f"c{n}": randomly.uniform(-1, 1) * 10.0 ** randomly.randint(-30, 30) for n in range(2, 60)}
+    fields = [
+        {"id": int(name[1:]), "name": name, "type": "double", "required": False, "initial-default": default}
+        for name, default in defaults.items()
+    ]
+    change_metadata(table, lambda it: it["schemas"][-1]["fields"].extend(fields))
+    assert lake.load(", ".join(f"{name} float8" for name in defaults), table.location(), ICEBERG) == [defaults]
+
+
+def test_a_long_history_and_large_delete_files_need_little_memory(launch, create, folder):
+    lake, table = Loader(launch(external=folder, workers=1, memory="256MiB")), create(pa.table({"id": range(20)}))
+    history = [json.loads(table.current_snapshot().model_dump_json()) | {"snapshot-id": id} for id in range(50_000)]
+    change_metadata(table, lambda it: it["snapshots"].extend(history))
+    for id in range(16):
+        rows = pa.table({"id": [id] * 200, "note": [random.randbytes(100_000) for _ in range(200)]})
+        add_deletes(table, rows, {"id": 1, "note": 2}, 2, key=["id"])
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": id} for id in range(16, 20)]
+
+
 def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, create):
     table = create(pa.table({"id": [1], "place": [{"country": "fr", "city": "Lyon"}]}), ["place.country"])
     [task] = table.scan().plan_files()
@@ -315,6 +337,19 @@ def test_a_folder_is_refused_if_only_its_catalog_knows_its_current_metadata(lake
         lake.load("id int", table.location(), ICEBERG)
     with refused("58P01", "is not an Iceberg table"):
         lake.load("id int", folder, ICEBERG)
+
+
+def test_a_folder_is_refused_if_its_table_has_moved_into_a_catalog_that_numbers_its_files_anew(lake, create):
+    table = create(pa.table({"id": [1]}))
+    metadata = local(table.metadata_location).parent
+    local(table.metadata_location).rename(metadata / "v7.metadata.json")
+    for file in metadata.glob("0*.metadata.json"):
+        file.unlink()
+    table = table.catalog.register_table("shop.moved", f"file://{metadata}/v7.metadata.json")
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}]
+    table.append(pa.table({"id": [2]}))
+    with refused("22023", "use the option CATALOG"):
+        lake.load("id int", table.location(), ICEBERG)
 
 
 def test_what_is_not_supported_or_outside_external_is_refused(lake, create, folder):

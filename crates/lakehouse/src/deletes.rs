@@ -118,7 +118,7 @@ impl Group {
     fn read(storage: &Arc<dyn Storage>, schema: &Schema, files: &[DeleteFile]) -> Result<Self> {
         let (mut group, projection) = (Self::default(), Projection::of_deletes(schema));
         for (file, bytes) in
-            files.iter().zip(read_each(storage.clone(), files.iter().map(|it| it.url.clone()).collect()))
+            files.iter().zip(read_each(storage.clone(), files.iter().map(|it| (it.url.clone(), it.bytes)).collect()))
         {
             let options = ArrowReaderOptions::new()
                 .with_skip_arrow_metadata(true)

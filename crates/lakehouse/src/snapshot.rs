@@ -64,6 +64,7 @@ pub enum Vector {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DeleteFile {
     pub url: String,
+    pub bytes: u64,
     pub sequence: i64,
     /// The columns by which it names rows, each [narrowed](Column::narrowed_to) to one field. Without any, it has positions.
     pub key: Arc<[Column]>,

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_core::{Result, SqlState};
 
-/// How many metadata files are fetched at once.
+/// How many metadata files are fetched at once, and how large they may be together.
 const FILES_AT_ONCE: usize = 16;
+const BYTES_AT_ONCE: u64 = 8 << 20;
 
 /// The files that may be read, by absolute path or `s3://` URL, without escapes. Calls block. A missing file is `58P01`.
 pub trait Storage: Send + Sync {
@@ -26,13 +27,23 @@ pub trait Storage: Send + Sync {
     }
 }
 
-/// The contents of many files, of which only a few are held at a time.
-pub fn read_each(storage: Arc<dyn Storage>, urls: Vec<String>) -> impl Iterator<Item = Result<Bytes>> + Send {
-    (0..urls.len()).step_by(FILES_AT_ONCE).flat_map(move |start| {
-        match storage.read_all(&urls[start..urls.len().min(start + FILES_AT_ONCE)]) {
-            Ok(files) => files.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
+/// The contents of many files, given with their sizes. Only a few small ones are held at a time, or one large one.
+pub fn read_each(storage: Arc<dyn Storage>, files: Vec<(String, u64)>) -> impl Iterator<Item = Result<Bytes>> + Send {
+    let mut files = files.into_iter().peekable();
+    let next_few = move || {
+        let (first, mut bytes) = files.next()?;
+        let mut urls = vec![first];
+        while let Some((url, size)) =
+            files.next_if(|(_, size)| urls.len() < FILES_AT_ONCE && size.saturating_add(bytes) <= BYTES_AT_ONCE)
+        {
+            urls.push(url);
+            bytes += size;
         }
+        Some(urls)
+    };
+    std::iter::from_fn(next_few).flat_map(move |urls| match storage.read_all(&urls) {
+        Ok(files) => files.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
     })
 }
 

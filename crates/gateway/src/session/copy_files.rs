@@ -76,10 +76,7 @@ impl Session {
             }
             let repeats = load.rows - keys;
             if plan.table.is_some() {
-                return Err(SqlState::UNIQUE_VIOLATION.error(format!(
-                    "{repeats} of the rows repeat a key, and a snapshot's rows have no order that would say which stays; load \
-                     it into a table without a primary key"
-                )));
+                return Err(repeated_in_snapshot(repeats));
             }
             // A random default may give the rows other keys this time.
             load = self.begin_load_by(Command::StageLoad, &plan.target).await?;
@@ -99,8 +96,24 @@ impl Session {
             let findings = std::mem::take(&mut *findings.lock());
             plan.conclude(findings)?.into_iter().for_each(|notice| self.notice(notice));
         }
+        if plan.table.is_some() && !plan.target.key().is_empty() {
+            let mut repeats = load.rows;
+            for (staging, _) in &load.stagings {
+                repeats -= count(&*self.cluster, staging.id).await.map_err(interrupted)?;
+            }
+            if repeats > 0 {
+                return Err(repeated_in_snapshot(repeats));
+            }
+        }
         Ok(load)
     }
+}
+
+fn repeated_in_snapshot(repeats: u64) -> Error {
+    SqlState::UNIQUE_VIOLATION.error(format!(
+        "{repeats} of the rows repeat a key, and a snapshot's rows have no order that would say which stays; load it into a \
+         table without a primary key"
+    ))
 }
 
 /// Has all workers write the files' rows to a staging table, and returns their number and the readers' findings.

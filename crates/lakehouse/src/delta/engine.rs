@@ -177,7 +177,7 @@ impl JsonHandler for Engine {
         schema: SchemaRef,
         _: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        let urls = files.iter().map(|file| from_kernel_url(&file.location)).collect::<Result<_>>();
+        let urls = files.iter().map(|file| Ok((from_kernel_url(&file.location)?, file.size))).collect::<Result<_>>();
         let contents = read_each(self.storage.clone(), urls.map_err(|error| self.failed(error))?);
         let engine = self.clone();
         Ok(concatenated(Vec::from(files).into_iter().zip(contents).map(move |(file, bytes)| {

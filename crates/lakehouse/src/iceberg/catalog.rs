@@ -10,11 +10,12 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, RequestBuilder, StatusCode, redirect};
 use seamline_core::{Error, Result, SqlState};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use url::{Url, form_urlencoded};
 
-use super::metadata::Metadata;
-use crate::unsupported;
+use super::metadata::{Head, Metadata};
+use crate::{damaged, unsupported};
 
 const UNREACHABLE: SqlState = SqlState::new("08001");
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -57,6 +58,21 @@ struct Configuration {
     overrides: Option<BTreeMap<String, Value>>,
 }
 
+/// The answer to a request for a table, without its metadata.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "kebab-case")]
+struct Outline {
+    metadata: Option<Head>,
+    config: Value,
+    read_restrictions: Value,
+}
+
+/// The rest of that answer.
+#[derive(Deserialize)]
+struct Loaded {
+    metadata: Metadata,
+}
+
 impl Catalog {
     /// An address in one spelling, without a slash at its end. None unless it is an HTTP URL without a login or a query.
     pub fn normalized(address: &str) -> Option<String> {
@@ -83,7 +99,7 @@ impl Catalog {
         let query =
             warehouse.map(|name| format!("?warehouse={}", utf8_percent_encode(name, ESCAPED))).unwrap_or_default();
         let answer = catalog.ask(catalog.client.get(format!("{address}/v1/config{query}")), "its settings").await?;
-        let Configuration { defaults, overrides } = Configuration::deserialize(answer).unwrap_or_default();
+        let Configuration { defaults, overrides } = serde_json::from_slice(&answer).unwrap_or_default();
         catalog.settings.extend(defaults.into_iter().chain(overrides).flatten());
         Ok(catalog)
     }
@@ -106,15 +122,17 @@ impl Catalog {
             );
         }
         let request = self.client.get(format!("{}/{path}", self.address));
-        let mut answer = self.ask(request, &format!("the table \"{name}\"")).await?;
+        let answer = self.ask(request, &format!("the table \"{name}\"")).await?;
+        let outline: Outline = serde_json::from_slice(&answer).map_err(|error| damaged(name, error))?;
         // With these, a catalog hides rows or columns that the files have.
-        let planning = answer["config"]["scan-planning-mode"].as_str().or(setting("scan-planning-mode"));
+        let planning = outline.config["scan-planning-mode"].as_str().or(setting("scan-planning-mode"));
         if planning.is_some_and(|mode| mode.eq_ignore_ascii_case("server")) {
             return Err(unsupported("a table that needs server-side scan planning"));
-        } else if answer["read-restrictions"].as_object().is_some_and(|it| !it.is_empty()) {
+        } else if outline.read_restrictions.as_object().is_some_and(|it| !it.is_empty()) {
             return Err(unsupported("a table with read restrictions"));
         }
-        Metadata::from_json(name, answer.get_mut("metadata").map(Value::take).unwrap_or_default())
+        let decode = |json: &[u8]| serde_json::from_slice(json).map(|Loaded { metadata }| metadata);
+        Metadata::from_json(name, &answer, outline.metadata.unwrap_or_default(), decode)
     }
 
     async fn exchange(&mut self, credential: &str, scope: Option<&str>) -> Result<String> {
@@ -129,12 +147,13 @@ impl Catalog {
         let request = self.client.post(format!("{}/v1/oauth/tokens", self.address));
         let answer =
             self.ask(request.header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form), "a token").await?;
+        let answer = serde_json::from_slice::<Value>(&answer).unwrap_or_default();
         let token = answer["access_token"].as_str().map(String::from);
         token.ok_or_else(|| self.failure(SqlState::UNAUTHENTICATED, "a token", "its answer has none"))
     }
 
-    /// The answer to a request for `what`.
-    async fn ask(&self, request: RequestBuilder, what: &str) -> Result<Value> {
+    /// The JSON object that answers a request for `what`.
+    async fn ask(&self, request: RequestBuilder, what: &str) -> Result<Vec<u8>> {
         let unreachable = |error: reqwest::Error| {
             let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
             self.failure(UNREACHABLE, what, &causes.last().map(ToString::to_string).unwrap_or_default())
@@ -147,9 +166,9 @@ impl Catalog {
                 return Err(self.failure(SqlState::LIMIT_EXCEEDED, what, "its answer has over 64 MiB"));
             }
         }
-        let (status, answer) = (response.status(), serde_json::from_slice::<Value>(&body).unwrap_or_default());
+        let status = response.status();
         let state = match status {
-            StatusCode::OK if answer.is_object() => return Ok(answer),
+            StatusCode::OK if serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(&body).is_ok() => return Ok(body),
             StatusCode::OK => return Err(self.failure(UNREACHABLE, what, "its answer is not a JSON object")),
             StatusCode::BAD_REQUEST => SqlState::INVALID_ARGUMENT,
             StatusCode::UNAUTHORIZED => SqlState::UNAUTHENTICATED,
@@ -157,6 +176,7 @@ impl Catalog {
             StatusCode::NOT_FOUND => SqlState::MISSING,
             _ => UNREACHABLE,
         };
+        let answer = serde_json::from_slice::<Value>(&body).unwrap_or_default();
         let message = answer["error"]["message"].as_str().or(answer["error_description"].as_str());
         Err(self.failure(state, what, &message.map_or(status.to_string(), |message| format!("{status}: {message}"))))
     }

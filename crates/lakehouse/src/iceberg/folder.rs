@@ -42,14 +42,13 @@ impl Metadata {
             return Err(ambiguous(latest, rival));
         }
         let metadata = read(&format!("{folder}/{latest}"))?;
-        // A table that was dropped and created again in its folder numbers its files anew.
-        let log = metadata.metadata_log.iter().flatten();
-        let ancestors =
-            BTreeSet::from_iter(log.filter_map(|it| it.metadata_file.rsplit('/').next()).chain([&**latest]));
+        // A table numbers its files anew if it is dropped and created again in its folder, or moves into a catalog.
+        let ancestors = BTreeSet::from_iter(metadata.predecessors().chain([&**latest]));
         let suspects = versions.values().enumerate().filter(|(place, names)| *place == 0 || names.len() > 1);
         for name in suspects.flat_map(|(_, names)| names).filter(|name| !ancestors.contains(name.as_str())) {
-            let other = read(&format!("{folder}/{name}"))?.table_uuid;
-            if other.is_some() && other != metadata.table_uuid {
+            let other = read(&format!("{folder}/{name}"))?;
+            let is_of_another_table = other.table_uuid.is_some() && other.table_uuid != metadata.table_uuid;
+            if is_of_another_table || other.predecessors().any(|earlier| earlier == latest) {
                 return Err(ambiguous(latest, name));
             }
         }

@@ -19,6 +19,8 @@ const FILE_PATH_ID: i64 = 2_147_483_546;
 /// An entry of a manifest list.
 pub struct Manifest {
     pub url: String,
+    /// Its size, or 0 if that is not known.
+    pub bytes: u64,
     /// None if only the manifest itself says.
     spec_id: Option<i32>,
     sequence: i64,
@@ -49,7 +51,7 @@ pub enum Content {
 impl Manifest {
     /// One that a snapshot of version 1 names directly.
     pub fn unlisted(path: &str) -> Result<Self> {
-        Ok(Self { url: url_of(path)?, spec_id: None, sequence: 0 })
+        Ok(Self { url: url_of(path)?, bytes: 0, spec_id: None, sequence: 0 })
     }
 
     /// Those in a manifest list.
@@ -59,6 +61,7 @@ impl Manifest {
             record.check_not_encrypted()?;
             Ok(Self {
                 url: url_of(record.required(Record::text, "manifest_path")?)?,
+                bytes: record.size("manifest_length").unwrap_or(0),
                 spec_id: Some(record.required(Record::integer, "partition_spec_id")? as i32),
                 sequence: record.integer("sequence_number").unwrap_or(0),
             })

@@ -1,9 +1,11 @@
 //! A table's metadata file, as far as a reader needs it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Read;
 
 use flate2::read::MultiGzDecoder;
+use memchr::memmem;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 use serde::Deserialize;
@@ -12,7 +14,7 @@ use serde_json::Value;
 use crate::schema::{Column, Kind, Literal, Matching, Primitive, Schema};
 use crate::{damaged, unsupported};
 
-const LAST_FORMAT_VERSION: u32 = 3;
+const LAST_FORMAT_VERSION: u64 = 3;
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const UNZIP_BYTES: u64 = 1 << 20;
@@ -34,7 +36,14 @@ pub struct Metadata {
     properties: Option<BTreeMap<String, String>>,
     current_snapshot_id: Option<i64>,
     snapshots: Option<Vec<StoredSnapshot>>,
-    pub(super) metadata_log: Option<Vec<Predecessor>>,
+    metadata_log: Option<Vec<Predecessor>>,
+}
+
+/// What the metadata of every version has.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct Head {
+    format_version: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -50,8 +59,8 @@ pub struct StoredSnapshot {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub struct Predecessor {
-    pub metadata_file: String,
+struct Predecessor {
+    metadata_file: String,
 }
 
 #[derive(Deserialize)]
@@ -118,18 +127,33 @@ impl Metadata {
                 checkpoint(UNZIP_BYTES as usize);
             }
         }
-        let json = serde_json::from_slice(if text.is_empty() { bytes } else { &text });
-        Self::from_json(url, json.map_err(|error| damaged(url, error))?)
+        let json = if text.is_empty() { bytes } else { &text };
+        let head = serde_json::from_slice(json).map_err(|error| damaged(url, error))?;
+        Self::from_json(url, json, head, |json| serde_json::from_slice(json))
     }
 
-    pub(super) fn from_json(source: &str, json: Value) -> Result<Self> {
-        match json["format-version"].as_u64() {
+    /// From some `json` with this `head`, in which `decode` finds it. A tree of all its values would take ten times its size.
+    pub(super) fn from_json(
+        source: &str,
+        json: &[u8],
+        head: Head,
+        decode: impl FnOnce(&[u8]) -> serde_json::Result<Self>,
+    ) -> Result<Self> {
+        match head.format_version {
             None => Err(damaged(source, "it is not the metadata of an Iceberg table")),
-            Some(version) if version > LAST_FORMAT_VERSION.into() => {
+            Some(version) if version > LAST_FORMAT_VERSION => {
                 Err(unsupported(format!("Iceberg's format version {version}")))
             }
-            Some(_) => Ok(Self { source: source.into(), ..Self::deserialize(json).map_err(|it| damaged(source, it))? }),
+            Some(_) => {
+                let decoded = decode(&with_quoted_defaults(json)).map_err(|error| damaged(source, error))?;
+                Ok(Self { source: source.into(), ..decoded })
+            }
         }
+    }
+
+    /// The names of the metadata files that came before it, as far as it remembers them.
+    pub(super) fn predecessors(&self) -> impl Iterator<Item = &str> {
+        self.metadata_log.iter().flatten().filter_map(|it| it.metadata_file.rsplit('/').next())
     }
 
     /// The snapshot with this `id`, by default the current one. A table that was never written has none.
@@ -189,6 +213,22 @@ impl Metadata {
     }
 }
 
+/// The same with a string in place of each default that is a number, as `serde_json` may get the last bit of a double wrong.
+fn with_quoted_defaults(json: &[u8]) -> Cow<'_, [u8]> {
+    const KEY: &[u8] = br#""initial-default""#;
+    let (mut quoted, mut done) = (Vec::new(), 0);
+    for key in memmem::find_iter(json, KEY) {
+        let Some(rest) = json[key + KEY.len()..].trim_ascii_start().strip_prefix(b":") else { continue };
+        if let value @ [b'-' | b'0'..=b'9', ..] = rest.trim_ascii_start() {
+            let start = json.len() - value.len();
+            let end = start + value.iter().take_while(|it| b"0123456789+-.eE".contains(it)).count();
+            quoted.extend([&json[done..start], &json[start..end], b""].join(&b'"'));
+            done = end;
+        }
+    }
+    if done == 0 { json.into() } else { [&quoted, &json[done..]].concat().into() }
+}
+
 fn columns(fields: &[Field], names: &StoredNames) -> Vec<Column> {
     let column = |field: &Field| {
         let kind = kind(&field.r#type, names);
@@ -238,7 +278,7 @@ fn literal(json: &Value, kind: &Kind) -> Literal {
         (Value::String(digits), Kind::Primitive(Primitive::Bytes)) => hex::decode(digits)
             .map_or_else(|_| Literal::Unsupported("a default of bytes that isn't in hex".into()), Literal::Bytes),
         (Value::String(text), _) => Literal::Text(text.clone()),
-        (Value::Bool(_) | Value::Number(_), _) => Literal::Text(json.to_string()),
+        (Value::Bool(value), _) => Literal::Text(value.to_string()),
         (Value::Object(fields), Kind::Struct(_)) if fields.is_empty() => Literal::Defaults,
         _ => Literal::Unsupported("a nested default value".into()),
     }

@@ -32,7 +32,8 @@ pub fn snapshot(storage: Arc<dyn Storage>, metadata: &Metadata, id: Option<i64>)
     let mut files = data.iter().map(|entry| data_file(metadata, entry)).collect::<Result<Vec<_>>>()?;
     let (mut shared, mut keys) = (BTreeMap::<Scope, Vec<DeleteFile>>::new(), BTreeMap::<_, Arc<[Column]>>::new());
     for entry in &deletes {
-        let delete_file = |key| DeleteFile { url: entry.url.clone(), sequence: entry.sequence, key };
+        let delete_file =
+            |key| DeleteFile { url: entry.url.clone(), bytes: entry.bytes, sequence: entry.sequence, key };
         match &entry.content {
             Content::Data => {}
             Content::Vector(of, bytes) => {
@@ -84,7 +85,7 @@ fn live_files(storage: Arc<dyn Storage>, metadata: &Metadata, snapshot: &StoredS
     };
     let mut entries = Vec::new();
     for (manifest, bytes) in
-        manifests.iter().zip(read_each(storage, manifests.iter().map(|it| it.url.clone()).collect()))
+        manifests.iter().zip(read_each(storage, manifests.iter().map(|it| (it.url.clone(), it.bytes)).collect()))
     {
         entries.extend(manifest.entries(&bytes?)?);
     }
