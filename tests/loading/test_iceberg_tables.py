@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import re
 import shutil
 import threading
 import uuid
@@ -16,6 +17,7 @@ import fastavro
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.types import DoubleType, LongType, StringType
 
@@ -401,10 +403,35 @@ class FakeCatalog(BaseHTTPRequestHandler):
         pass
 
 
-def test_a_catalog_is_asked_only_within_external_and_no_credential_is_shown(stack, launch, create, folder):
+@pytest.fixture
+def server(stack):
     server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), FakeCatalog))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     stack.callback(server.shutdown)
+    return server
+
+
+def test_the_guides_examples_run(server, launch, create, folder):
+    """One folder has an Iceberg table with one row, and a Delta Lake table with as many as it has versions."""
+    table, address = create(pa.table({"id": [-1]})), f"http://127.0.0.1:{server.server_port}"
+    for version in range(43):
+        write_deltalake(folder / "shop/orders", pa.table({"id": [version]}), mode="append")
+    loaded = {"metadata": json.loads(local(table.metadata_location).read_text())}
+    server.requests = []
+    server.answers = {
+        "/api/v1/config?warehouse=main": (200, {}),
+        "/api/v1/namespaces/shop/tables/orders": (200, loaded),
+    }
+    guide = (Path(__file__).parents[2] / "docs/loading.md").read_text()
+    guide = guide.replace("s3://lake", str(folder)).replace("https://catalog.example.com", address)
+    cluster = launch(external=[folder, address], workers=1)
+    cluster.sql("CREATE TABLE orders (id int)")
+    with cluster.connect() as connection:
+        examples = re.findall(r"(?m)^COPY .*FORMAT (?:delta|iceberg).*;$", guide)
+        assert [connection.execute(example).rowcount for example in examples] == [43, 42, 1, 1]
+
+
+def test_a_catalog_is_asked_only_within_external_and_no_credential_is_shown(server, launch, create, folder):
     host, path = f"127.0.0.1:{server.server_port}", "/api/v1/w%2F1/namespaces/eu%1Fshop/tables/a%20b"
     lake = Loader(launch(external=[folder, f"http://{host}/api/"], workers=1))
     loaded = {"metadata": json.loads(local(create(pa.table({"id": [1]})).metadata_location).read_text())}
