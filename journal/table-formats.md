@@ -34,7 +34,7 @@ The units differ: under that load a second on the clock was well under a process
 ## Measured
 
 `tests/lake_tables_speed.py 4`: four million rows of six flat columns in eight files, on two workers of two threads, with four cores to themselves. The plain files are copies of the table's own. Each figure is the median and the range of five loads, in turn with the plain ones.
-**This was the development profile (`opt-level = 1`);** a release build has not been timed.
+This was the development profile (`opt-level = 1`).
 
 | table | plain Parquet, s | the table, s | ratio | ratio of processor time |
 | --- | --- | --- | --- | --- |
@@ -46,6 +46,15 @@ The units differ: under that load a second on the clock was well under a process
 
 A second run of the first three rows gave ratios of 1.11, 1.04 and 0.90. The two changes of the last row were not timed apart.
 
+The same on a release build, in one run, while other work loaded the rest of the machine:
+
+| table | plain Parquet, s | the table, s | ratio | ratio of processor time |
+| --- | --- | --- | --- | --- |
+| Delta Lake | 0.83 (0.81 to 1.90) | 0.86 (0.81 to 1.30) | 1.04 | 1.06 |
+| Iceberg | 0.87 (0.86 to 0.91) | 0.91 (0.86 to 1.01) | 1.05 | 1.04 |
+| Delta Lake, a tenth deleted by vectors | 0.87 (0.80 to 0.98) | 0.79 (0.73 to 0.86) | 0.91 | 0.89 |
+| Iceberg, a tenth deleted by equality | 0.89 (0.83 to 1.02) | 1.38 (1.30 to 1.51) | 1.55 | 1.83 |
+
 Equality deletes are what is left. Each task builds its partition's map anew, so an unpartitioned table's deletes are read three times for each thread. A map that a worker's tasks share would end that, but its memory would belong to no one task's account.
 
 ## Checked against other writers
@@ -56,7 +65,20 @@ Once, outside the tests, `COPY` read the fixtures in the repositories of `delta-
 - The Iceberg fixtures, with their paths and sizes rewritten, were compared with DuckDB 2.0 at some 250 metadata files. Seven tables differed, in nested equality deletes, dropped partition columns and partition values that files lack. In six, our rows were the ones that the repository's own tests expect, and DuckDB 2.0's were not. An eighth has a map whose value has a wrong field id: we go by position there, and DuckDB gives NULL.
 - They showed two gaps, now closed. The seventh table has files that lack a struct, one of whose fields has a partition value: we gave NULL for the struct. And we refused nested equality keys that are written without the structs around them, as DuckDB does.
 
-A default of type `double` goes through `serde_json`, which may be off in the last bit for 17 digits. Its feature `float_roundtrip` would end that, for all of the program's JSON.
+Random appends, updates, deletes, changes of schema and partitioning, and compactions by `deltalake`, pyiceberg and DuckDB, over twelve types, gave the writer's own rows in over 100 loads. Manifests in bzip2, which pyiceberg can write, are refused.
+
+## What the first version got wrong
+
+| fault | cure |
+| --- | --- |
+| A default of type `double` could be off in its last bit, as `serde_json` parses it. | Such numbers are put in quotes before parsing, and converted from their text. The feature `float_roundtrip` would change all of the program's JSON. |
+| A table that had moved into a catalog had `v7.metadata.json` beside a later `00000-<uuid>.metadata.json`, and its folder gave the old snapshot. | The folder is refused if the lowest-numbered file has the highest among its predecessors. |
+| With a serial column left out, a repeated primary key kept one of its rows. | That path counts its keys too. |
+| A partition column named `año` was refused, as Avro's names are in ASCII and writers don't keep to that. | Fields' names aren't validated. |
+| Sixteen delete files or commits were fetched at once, whatever their sizes. With files of 24 MB, a worker of 256 MiB took 383, and the load failed. | At most 8 MiB at once, or one file. The load adds 41 MiB to the worker's peak. |
+| Metadata was first parsed into a tree of all its values. A file of 28 MiB, with 55,000 snapshots, added 142 MiB to the peak. | It is parsed straight into the fields that are used: 43 MiB. |
+
+With `--memory 256MiB`, tables of 20,000 files load in both formats. An Iceberg table of 150,000 files is planned, and one of 400,000 gets `53200`. Equality deletes of 800,000 keys load, and a million get `53200`.
 
 ## CSV in partitions
 

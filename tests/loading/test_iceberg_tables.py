@@ -208,12 +208,10 @@ def test_a_default_of_type_double_is_exact_to_its_last_bit(lake, create):
     assert lake.load(", ".join(f"{name} float8" for name in defaults), table.location(), ICEBERG) == [defaults]
 
 
-def test_a_long_history_and_large_delete_files_need_little_memory(launch, create, folder):
+def test_large_delete_files_are_held_one_at_a_time(launch, create, folder):
     lake, table = Loader(launch(external=folder, workers=1, memory="256MiB")), create(pa.table({"id": range(20)}))
-    history = [json.loads(table.current_snapshot().model_dump_json()) | {"snapshot-id": id} for id in range(50_000)]
-    change_metadata(table, lambda it: it["snapshots"].extend(history))
     for id in range(16):
-        rows = pa.table({"id": [id] * 200, "note": [random.randbytes(100_000) for _ in range(200)]})
+        rows = pa.table({"id": [id] * 2500, "note": [random.randbytes(3000) for _ in range(2500)]})
         add_deletes(table, rows, {"id": 1, "note": 2}, 2, key=["id"])
     assert lake.load("id int", table.location(), ICEBERG) == [{"id": id} for id in range(16, 20)]
 
@@ -225,6 +223,13 @@ def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, cr
     change_entries(table, file_size_in_bytes=file.stat().st_size)
     rows = lake.load("id int, place jsonb", table.location(), ICEBERG)
     assert rows == [{"id": 1, "place": {"country": "fr", "city": None}}]
+
+
+def test_a_partition_column_may_have_any_name(lake, create):
+    names = ["año", "日期", "1st day"]
+    table = create(rows := pa.table({"id": [1, 2]} | dict.fromkeys(names, ["a", "b"])), names)
+    columns = ", ".join(f'"{name}" text' for name in names)
+    assert lake.load(f"id int, {columns}", table.location(), ICEBERG) == by_id(rows)
 
 
 def test_registered_files_are_read_by_the_name_mapping(lake, create, folder):

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use apache_avro::Reader;
 use apache_avro::types::Value;
+use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
+use apache_avro::{AvroResult, Reader};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
@@ -66,13 +67,13 @@ impl Manifest {
                 sequence: record.integer("sequence_number").unwrap_or(0),
             })
         };
-        Reader::new(bytes).map_err(|error| damaged(url, error))?.map(manifest).collect()
+        open(url, bytes)?.map(manifest).collect()
     }
 
     /// The live files in its contents.
     pub fn entries(&self, bytes: &[u8]) -> Result<Vec<Entry>> {
         let (url, mut entries) = (&*self.url, Vec::new());
-        let reader = Reader::new(bytes).map_err(|error| damaged(url, error))?;
+        let reader = open(url, bytes)?;
         let own_spec_id = || str::from_utf8(reader.user_metadata().get("partition-spec-id")?).ok()?.parse().ok();
         let spec_id = self.spec_id.or_else(own_spec_id).unwrap_or(0);
         for value in reader {
@@ -101,6 +102,21 @@ impl Manifest {
             });
         }
         Ok(entries)
+    }
+}
+
+fn open<'a>(url: &str, bytes: &'a [u8]) -> Result<Reader<'a, &'a [u8]>> {
+    // It is the whole program's, so only the first call sets it.
+    let _ = set_record_field_name_validator(Box::new(AnyName));
+    Reader::new(bytes).map_err(|error| damaged(url, error))
+}
+
+/// Avro's names are in ASCII, but writers keep the letters of a partition column such as `año`.
+struct AnyName;
+
+impl RecordFieldNameValidator for AnyName {
+    fn validate(&self, _: &str) -> AvroResult<()> {
+        Ok(())
     }
 }
 
