@@ -2,6 +2,8 @@
 
 import gzip
 import json
+import random
+import re
 import shutil
 import threading
 import uuid
@@ -15,6 +17,7 @@ import fastavro
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.types import DoubleType, LongType, StringType
 
@@ -194,6 +197,25 @@ def test_a_column_that_a_file_lacks_has_its_partitions_value_or_its_initial_defa
     assert lake.load(columns, table.location(), ICEBERG) == [by_id(rows)[0] | {"id": id} for id in (1, 2)]
 
 
+def test_a_default_of_type_double_is_exact_to_its_last_bit(lake, create):
+    table, randomly = create(pa.table({"id": [1]})), random.Random(1)
+    defaults = {f"c{n}": randomly.uniform(-1, 1) * 10.0 ** randomly.randint(-30, 30) for n in range(2, 60)}
+    fields = [
+        {"id": int(name[1:]), "name": name, "type": "double", "required": False, "initial-default": default}
+        for name, default in defaults.items()
+    ]
+    change_metadata(table, lambda it: it["schemas"][-1]["fields"].extend(fields))
+    assert lake.load(", ".join(f"{name} float8" for name in defaults), table.location(), ICEBERG) == [defaults]
+
+
+def test_large_delete_files_are_held_one_at_a_time(launch, create, folder):
+    lake, table = Loader(launch(external=folder, workers=1, memory="256MiB")), create(pa.table({"id": range(20)}))
+    for id in range(16):
+        rows = pa.table({"id": [id] * 2500, "note": [random.randbytes(3000) for _ in range(2500)]})
+        add_deletes(table, rows, {"id": 1, "note": 2}, 2, key=["id"])
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": id} for id in range(16, 20)]
+
+
 def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, create):
     table = create(pa.table({"id": [1], "place": [{"country": "fr", "city": "Lyon"}]}), ["place.country"])
     [task] = table.scan().plan_files()
@@ -201,6 +223,13 @@ def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, cr
     change_entries(table, file_size_in_bytes=file.stat().st_size)
     rows = lake.load("id int, place jsonb", table.location(), ICEBERG)
     assert rows == [{"id": 1, "place": {"country": "fr", "city": None}}]
+
+
+def test_a_partition_column_may_have_any_name(lake, create):
+    names = ["año", "日期", "1st day"]
+    table = create(rows := pa.table({"id": [1, 2]} | dict.fromkeys(names, ["a", "b"])), names)
+    columns = ", ".join(f'"{name}" text' for name in names)
+    assert lake.load(f"id int, {columns}", table.location(), ICEBERG) == by_id(rows)
 
 
 def test_registered_files_are_read_by_the_name_mapping(lake, create, folder):
@@ -317,6 +346,19 @@ def test_a_folder_is_refused_if_only_its_catalog_knows_its_current_metadata(lake
         lake.load("id int", folder, ICEBERG)
 
 
+def test_a_folder_is_refused_if_its_table_has_moved_into_a_catalog_that_numbers_its_files_anew(lake, create):
+    table = create(pa.table({"id": [1]}))
+    metadata = local(table.metadata_location).parent
+    local(table.metadata_location).rename(metadata / "v7.metadata.json")
+    for file in metadata.glob("0*.metadata.json"):
+        file.unlink()
+    table = table.catalog.register_table("shop.moved", f"file://{metadata}/v7.metadata.json")
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}]
+    table.append(pa.table({"id": [2]}))
+    with refused("22023", "use the option CATALOG"):
+        lake.load("id int", table.location(), ICEBERG)
+
+
 def test_what_is_not_supported_or_outside_external_is_refused(lake, create, folder):
     table = create(pa.table({"id": [1], "v": [2]}))
     [task], manifest_list = table.scan().plan_files(), table.current_snapshot().manifest_list
@@ -366,10 +408,35 @@ class FakeCatalog(BaseHTTPRequestHandler):
         pass
 
 
-def test_a_catalog_is_asked_only_within_external_and_no_credential_is_shown(stack, launch, create, folder):
+@pytest.fixture
+def server(stack):
     server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), FakeCatalog))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     stack.callback(server.shutdown)
+    return server
+
+
+def test_the_guides_examples_run(server, launch, create, folder):
+    """One folder has an Iceberg table with one row, and a Delta Lake table with as many as it has versions."""
+    table, address = create(pa.table({"id": [-1]})), f"http://127.0.0.1:{server.server_port}"
+    for version in range(43):
+        write_deltalake(folder / "shop/orders", pa.table({"id": [version]}), mode="append")
+    loaded = {"metadata": json.loads(local(table.metadata_location).read_text())}
+    server.requests = []
+    server.answers = {
+        "/api/v1/config?warehouse=main": (200, {}),
+        "/api/v1/namespaces/shop/tables/orders": (200, loaded),
+    }
+    guide = (Path(__file__).parents[2] / "docs/loading.md").read_text()
+    guide = guide.replace("s3://lake", str(folder)).replace("https://catalog.example.com", address)
+    cluster = launch(external=[folder, address], workers=1)
+    cluster.sql("CREATE TABLE orders (id int)")
+    with cluster.connect() as connection:
+        examples = re.findall(r"(?m)^COPY .*FORMAT (?:delta|iceberg).*;$", guide)
+        assert [connection.execute(example).rowcount for example in examples] == [43, 42, 1, 1]
+
+
+def test_a_catalog_is_asked_only_within_external_and_no_credential_is_shown(server, launch, create, folder):
     host, path = f"127.0.0.1:{server.server_port}", "/api/v1/w%2F1/namespaces/eu%1Fshop/tables/a%20b"
     lake = Loader(launch(external=[folder, f"http://{host}/api/"], workers=1))
     loaded = {"metadata": json.loads(local(create(pa.table({"id": [1]})).metadata_location).read_text())}
