@@ -59,7 +59,7 @@ impl Shape {
             small_merge_rows: 30,
             slice_bytes: 300,
             wide_fan_in: 4,
-            wal: WalSizes { commits: 3, bytes: 20_000, min_arrangements: dice::pick(&[1, 4, 64]) },
+            wal: WalSizes { commits: 3, bytes: 20_000, min_arrangements: dice::pick_aside(&[1, 4, 64]) },
             ..Sizes::default()
         };
         let paging = Paging { page_bytes: 1, max_overhead: 16.0 };

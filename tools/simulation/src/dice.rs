@@ -8,9 +8,11 @@ use rand::distr::uniform::SampleUniform;
 use rand::prelude::*;
 
 static RNG: Mutex<Option<StdRng>> = Mutex::new(None);
+static ASIDE: Mutex<Option<StdRng>> = Mutex::new(None);
 
 pub fn seed(seed: u64) {
     *RNG.lock() = Some(StdRng::seed_from_u64(seed));
+    *ASIDE.lock() = Some(StdRng::seed_from_u64(!seed));
 }
 
 pub fn with<T>(draw: impl FnOnce(&mut StdRng) -> T) -> T {
@@ -31,6 +33,11 @@ pub fn millis(range: Range<u64>) -> Duration {
 
 pub fn pick<T: Clone>(choices: &[T]) -> T {
     choices[within(0..choices.len())].clone()
+}
+
+/// Picks with a generator of its own. A choice that is added this way leaves each seed its other draws.
+pub fn pick_aside<T: Clone>(choices: &[T]) -> T {
+    choices[ASIDE.lock().as_mut().expect("a seed").random_range(0..choices.len())].clone()
 }
 
 /// Stands in for the C library's, from which the standard library seeds its hash tables, and so tokio its own dice.
