@@ -31,6 +31,9 @@ Until a load ends, nothing that the leader sees tells it from an endless one. A 
 
 A bulk load whose client offers under four times the cluster's capacity looks like a stream. That is why the view has 15 s, where it has 5 beside a steady rate that no longer fits.
 
+The simulation then had a view refused for an outage of the store, which had held the streams back for 30 s. The leader knew of an outage only from the second commit after it.
+So no view is refused for overload while a commit is stuck, nor between an unusually late commit and the next.
+
 ## An owner's limit
 
 Views with a limit of 0.14 cores had taken 0.20 over 30 s. The code had three ways to exceed it, which were mended together and not measured apart.

@@ -288,7 +288,7 @@ impl Builds {
             let is_passing =
                 conditions.is_recovering || self.load.is_clearing_an_outage() || self.load.is_catching_up();
             let finds_no_room = is_new && !view.has_had_capacity() && needs_time && !is_passing && !is_relief;
-            let grace = self.load.grace_in_lasting_overload().filter(|_| finds_no_room);
+            let grace = self.load.grace_in_lasting_overload().filter(|_| finds_no_room && conditions.counts);
             let overload = build.started_in_overload.zip(grace).filter(|&(at, grace)| conditions.now >= at + grace);
             if let Some(error) =
                 hopeless.or(overload.map(|_| waits::overloaded())).or(build.wait.refusal(is_new, !is_ready))

@@ -78,6 +78,8 @@ pub(crate) struct Load {
     busy_for: Duration,
     /// The times between the last three commits.
     gaps: [Duration; 2],
+    /// Whether the last of those was so long that the next commit may show it to have been an outage.
+    may_follow_an_outage: bool,
     /// For how much longer a full cluster may be clearing the backlog of an outage.
     clears_for: Duration,
     /// For how long data epochs have left a reserve, since the last outage.
@@ -164,9 +166,9 @@ impl Load {
 
     /// If the cluster has long held back streams that won't end: how long a new view has to show that it needs next to no room.
     /// Those are steady rates that it has left behind, and paced streams that have never fitted. Any other load may be about to end,
-    /// as a bulk load or a source's backlog does.
+    /// as a bulk load, a source's backlog or an outage's does.
     pub(crate) fn grace_in_lasting_overload(&self) -> Option<Duration> {
-        match self.is_full && self.overloaded_for() >= Some(waits::LASTING_OVERLOAD) {
+        match self.is_full && !self.may_follow_an_outage && self.overloaded_for() >= Some(waits::LASTING_OVERLOAD) {
             true if self.backlogs[1] > PROMISED_STALENESS => Some(waits::OVERLOAD_GRACE),
             true if self.outpaced_for >= waits::LASTING_OVERLOAD => Some(waits::OUTPACED_GRACE),
             _ => None,
@@ -199,7 +201,7 @@ impl Load {
         if before > max_gap.max(2 * gap) {
             (self.clears_for, self.spare_for) = (self.clears_for + before * CLEARING_PER_OUTAGE, Duration::ZERO);
         }
-        self.gaps = [before, gap];
+        (self.gaps, self.may_follow_an_outage) = ([before, gap], gap > max_gap.max(2 * before));
     }
 
     /// The time that commits are apart of late. A cluster that is always so slow has no outage, but lacks room.

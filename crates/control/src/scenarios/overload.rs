@@ -104,6 +104,20 @@ fn a_paced_stream_that_has_never_fitted_has_a_new_view_refused_before_its_usual_
 }
 
 #[test]
+fn streams_that_an_outage_has_held_back_get_no_view_refused() {
+    let mut story = ten();
+    run(story.symptoms(held_back::<10>), 10, 2);
+    run(story.resume().create("new", Some(2)), 4, 2);
+    story.stall(UPLOADS).wait(20_000).symptoms(|barrier, report| {
+        held_back::<30>(barrier, report);
+        (report.backlog, report.outpaced_for) = (Duration::ZERO, Duration::from_secs(30));
+    });
+    run(&mut story, 20, 2);
+    run(story.resume(), 20, 2);
+    assert_eq!(new_failure(&story), None);
+}
+
+#[test]
 fn epochs_that_one_task_fills_stop_no_backfill_and_those_that_wait_do() {
     let mut story = ten();
     story.symptoms(|_, report| report.processor_time = Duration::from_millis(500));
