@@ -60,10 +60,31 @@ With blocks of up to 60 KiB and 2M rows, `--variant sliding` kept its data epoch
 **Blocks of up to 60 KiB saved runs, but cost bytes.** The likely cause is that they fill the log, which is then folded after fewer commits, and that adds a rewrite. So the limit is now 4 KiB.
 That keeps the blocks of a small epoch, and leaves most of a large one's out. **It was not measured.**
 
+## Reads, and damage
+
+Release builds before and with the log, which differ in other work too. 400 views on two workers, one client, and one run of 16 or 20 commits each, on four cores:
+
+| | before | with the log |
+| --- | --: | --: |
+| commits of 1,000 rows and no reads: ms of processor time for each | 111 | 91 |
+| with a point read of every view at every commit | 545 | 692 |
+| mean ms of that read, which is always the first to unpack its record | 1.10 | 1.53 |
+| with a whole read of every view at every commit | 1,659 | 1,782 |
+| mean ms of that read | 3.49 | 3.77 |
+| commits of 20,000 distinct keys, and point reads of 20 views at each | 110 | 66 |
+| mean ms of that read | 1.34 | 1.20 |
+
+So the log loses only where most views are read at most commits.
+
+- **What reads unpacked had no bound but the number of views.** A bundle has each key once, and each view's run has a copy, which the record kept. By the log's limits that could reach 44% of `--memory` under 900 views,
+  and more under more. No run passed its memory: one of 900 views with keys of 768 bytes peaked at 472 of 512 MiB. A record now keeps 1/256 of the memory at most.
+- **A record has one checksum.** After one flipped byte and a restart with empty caches, all 96 views of a test failed to read, where one did without the log. Putting the object back mended all.
+  While the owner runs, it folds the record from its memory. A checksum for each bundle and block would narrow that, and was not built.
+
 ## Wrong guesses, and what is left
 
 - **The log was to take a third off a small epoch and 15% off a change.** It took about 30% and under 10%. Folds sort and pack the same rows, only later.
-- **Reads pay a little.** Unpacking the benchmark's own reads from records takes 0.8% of all processor time. A load that reads every view at every commit was not measured.
+- **Reads pay a little.** Unpacking the benchmark's own reads from records takes 0.8% of all processor time.
 - **Both goals are still missed.** In a small epoch, 56% of the time is now in the epochs' threads:
 
 | % of a small epoch | |

@@ -17,7 +17,7 @@ use arrow::array::{AsArray, BinaryArray, BooleanArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use seamline_core::{Changes, Partition, Result, SqlState};
+use seamline_core::{Changes, Partition, Result, SqlState, memory};
 use serde::{Deserialize, Serialize};
 
 use crate::segment::Stored;
@@ -26,6 +26,9 @@ use crate::{ArrangementId, Block, Bundle, Layout, Sorted, Tally};
 
 /// The version of the contents' encoding.
 const VERSION: i64 = 0;
+
+/// What readers have taken out of one record may take the node's memory over this. A worker has about a dozen records at a time.
+const TAKEN_DIVISOR: usize = 256;
 
 /// The layout of a record's run: the version, and the contents.
 pub(crate) static LAYOUT: LazyLock<Arc<Layout>> =
@@ -67,9 +70,29 @@ pub(crate) struct Contents {
     /// For each arrangement, the indexes of the bundles that have rows for it.
     #[serde(skip)]
     places: OnceLock<HashMap<ArrangementId, Vec<u32>>>,
-    /// The rows of the arrangements that have been asked for, unless they come to nothing.
     #[serde(skip)]
-    runs: Mutex<HashMap<ArrangementId, Option<Arc<Run>>>>,
+    taken: Mutex<Taken>,
+}
+
+/// The rows of the arrangements that have lately been asked for, unless they come to nothing.
+///
+/// A bundle has each key once, and each of these has its own copy. So all of them may be hundreds of times as large as the record.
+#[derive(Debug, Default)]
+struct Taken {
+    runs: HashMap<ArrangementId, Option<Arc<Run>>>,
+    bytes: u64,
+}
+
+impl Taken {
+    /// Keeps a `run`. It forgets the others if they would take over `max_bytes` with it; those that are read often soon come back.
+    fn keep(&mut self, id: ArrangementId, run: Option<Arc<Run>>, max_bytes: u64) {
+        let bytes = run.as_ref().map_or(0, |run| run.packed_bytes());
+        if self.bytes + bytes > max_bytes {
+            *self = Self::default();
+        }
+        self.bytes += bytes;
+        self.runs.insert(id, run);
+    }
 }
 
 impl Contents {
@@ -103,7 +126,7 @@ impl Contents {
 
     /// One arrangement's rows in the `kept` partitions, as a run in memory. All who share these contents keep the same ones.
     pub fn run_of(&self, id: ArrangementId, layout: &Layout, kept: Option<&BTreeSet<Partition>>) -> Option<Arc<Run>> {
-        if let Some(known) = self.runs.lock().get(&id) {
+        if let Some(known) = self.taken.lock().runs.get(&id) {
             return known.clone();
         }
         let places = self.places.get_or_init(|| {
@@ -122,7 +145,8 @@ impl Contents {
             [only] => run_within(only, layout, kept),
             _ => run_within(&Block::pack(&Block::merge(layout, &blocks)), layout, kept),
         };
-        self.runs.lock().entry(id).or_insert(run).clone()
+        self.taken.lock().keep(id, run.clone(), (memory::limit() / TAKEN_DIVISOR) as u64);
+        run
     }
 }
 
@@ -139,4 +163,24 @@ pub(crate) fn run_within(block: &Block, layout: &Layout, kept: Option<&BTreeSet<
 
 pub(crate) fn malformed() -> seamline_core::Error {
     SqlState::CORRUPT.error("a record of the WAL is malformed")
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::RelationId;
+
+    use super::*;
+
+    #[test]
+    fn what_readers_have_taken_out_is_bounded_and_has_the_latest() {
+        let run = || Arc::new(Run::in_memory(Contents::default().pack()));
+        let (mut taken, mut all, max_bytes) = (Taken::default(), Vec::new(), 10 * run().packed_bytes());
+        for view in 0..95 {
+            let (id, run) = (ArrangementId { relation: RelationId(view), index: 0 }, run());
+            all.push(Arc::downgrade(&run));
+            taken.keep(id, Some(run), max_bytes);
+            assert!(taken.runs.contains_key(&id));
+            assert_eq!(all.iter().filter(|run| run.strong_count() > 0).count(), view as usize % 10 + 1);
+        }
+    }
 }
