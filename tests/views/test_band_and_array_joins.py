@@ -47,6 +47,12 @@ VIEWS = {
         f"SELECT id FROM orders o WHERE rush AND placed < now() AND price > (SELECT avg(price) {LAST_DAY})",
         f"""SELECT id, (SELECT count(*) {LAST_DAY} AND p.id <> o.id),
             (SELECT sum(o.quantity - p.quantity) {LAST_DAY}) FROM orders o""",
+        f"""SELECT id, s.* FROM orders o, LATERAL (SELECT count(*), count(rush) AS rushed, sum(quantity), avg(price)
+            {LAST_DAY} AND p.customer % 3 <> o.quantity % 3) s""",
+        f"""SELECT id, (SELECT max(price) {LAST_DAY} AND p.id <> o.id),
+            (SELECT sum(weight) {LAST_DAY} AND p.id <> o.id),
+            (SELECT count(DISTINCT quantity) {LAST_DAY} AND p.rush <> o.rush) FROM orders o""",
+        f"SELECT id, EXISTS (SELECT {LAST_DAY} AND p.id <> o.id) FROM orders o",
         f"SELECT id, (SELECT string_agg(p.id::text, ',' ORDER BY p.id) {LAST_DAY}) FROM orders o",
         f"""SELECT id, (SELECT count(*) {SAME} AND p.placed BETWEEN o.placed - interval '1 month' AND o.placed)
             FROM orders o""",
@@ -160,3 +166,32 @@ def test_a_band_is_a_window_only_if_there_are_about_as_many_bands_as_rows(cluste
     for outer, operator in {"t": "window over", "few": "range join"}.items():
         query = f"SELECT (SELECT count(*) FROM t b WHERE b.id BETWEEN a.id - 900 AND a.id) FROM {outer} a"
         assert operator in str(cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+
+
+def test_a_band_without_the_row_itself_forms_no_pairs(cluster):
+    cluster.sql("CREATE TABLE t AS SELECT id, id % 7 AS k FROM generate_series(1, 50000) id")
+    query = "SELECT (SELECT avg(k) FROM t b WHERE b.id BETWEEN a.id - 900 AND a.id + 900 AND b.id <> a.id) FROM t a"
+    plan = str(cluster.sql(f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+    assert "window over" in plan and "join" not in plan, plan
+
+
+def test_a_long_array_is_not_copied_for_each_of_its_elements(oracle):
+    """The copies would take 700 MB, which is more than a worker has."""
+    elements = "ARRAY(SELECT generate_series(g, 20000, 4))"
+    oracle.run(
+        f"CREATE TABLE segments AS SELECT g AS segment, {elements} AS members FROM generate_series(1, 5) g",
+        "CREATE TABLE users AS SELECT g * 7 AS id, ARRAY[g, g * 5] AS friends FROM generate_series(1, 20) g",
+    )
+    queries = [
+        "SELECT segment, id FROM segments LEFT JOIN users ON id = ANY (members)",
+        "SELECT segment, (SELECT count(*) FROM users WHERE id = ANY (members)) FROM segments",
+        "SELECT segment FROM segments WHERE EXISTS (SELECT FROM users WHERE id = ANY (members) AND id < 15)",
+        "SELECT segment, id FROM segments JOIN users ON members @> friends",
+        "SELECT a.segment, b.segment AS other FROM segments a JOIN segments b ON a.members && b.members",
+    ]
+    for query in queries:
+        oracle.same(query)
+    oracle.create_views({f"v{number}": query for number, query in enumerate(queries)})
+    oracle.check_at_rest()
+    oracle.run("UPDATE segments SET members = members || 14 WHERE segment = 1", "DELETE FROM users WHERE id = 7")
+    oracle.check()

@@ -39,7 +39,7 @@ VIEWS = {
     "of_peers": totals_of("count(*) OVER (PARTITION BY key ORDER BY f GROUPS BETWEEN 1 PRECEDING AND 2 FOLLOWING)"),
     "extremes": totals_of("""max(n) OVER (PARTITION BY key ORDER BY id)
         + ascii(right(min(s) OVER (ORDER BY id DESC), 1))
-        + min(id) OVER (PARTITION BY key ORDER BY id) + nth_value(n, 300) OVER (PARTITION BY key ORDER BY id)"""),
+        + min(id) OVER (PARTITION BY key ORDER BY id) + nth_value(n, 30) OVER (PARTITION BY key ORDER BY id)"""),
     "of_values": totals_of("sum(id) OVER (PARTITION BY key ORDER BY n DESC RANGE BETWEEN 3 FOLLOWING AND 9 FOLLOWING)"),
 }
 

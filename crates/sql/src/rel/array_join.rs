@@ -9,19 +9,26 @@
 //! | `a && b` | both | the element | that it is the first one in common |
 //!
 //! An outer join can't repeat the rows that it preserves. It finds the matches of their distinct values, and joins those back.
+//!
+//! Where each copy of a row needs its array, the copies of an array of 5,000 integers take over 100 MB. So unless a sample shows that
+//! arrays are short, only their digests are repeated. The pairs of digests that meet are then joined to both inputs.
 
 use std::collections::BTreeSet;
 
+use arrow::array::AsArray;
 use recursive::recursive;
 
 use super::keys::{reads_only, split};
+use super::small_groups::sampled;
 use super::unique::covers;
-use super::{JoinKind, Rel, Source, keep};
-use crate::scalar::{Arrays, Comparison, Function, Id, Ids, Node, Scalar, Var};
+use super::{Broadcasts, JoinKind, JoinPlanner, Rel, Source, keep};
+use crate::scalar::{Arrays, Bytes, Comparison, Function, Id, Ids, Node, Scalar, Var};
 use crate::value::Type;
 
 /// The most operators in a join that is rewritten by copying an input, as nested joins multiply the copies.
 const MAX_COPIED_OPERATORS: usize = 250;
+/// The most bytes that a copy of an array may have on average.
+const MAX_REPEATED_BYTES: usize = 512;
 
 /// A test that two arrays have an element in common, or that one has all of the other's.
 struct ArrayTest<'a> {
@@ -37,7 +44,16 @@ struct ArrayTest<'a> {
 struct Rewrite {
     /// For the input of each array, the elements for which its rows are repeated, if they are.
     repeats: [Option<(Var, Scalar)>; 2],
+    /// The tests of those elements.
     tests: Vec<Scalar>,
+    /// What a pair that meets must pass too.
+    rest: Option<Scalar>,
+}
+
+impl Rewrite {
+    fn all_tests(&self) -> impl Iterator<Item = Scalar> {
+        self.tests.iter().chain(&self.rest).cloned().map(settled)
+    }
 }
 
 fn call(function: Arrays, arguments: &[&Scalar], ty: Type) -> Scalar {
@@ -59,6 +75,26 @@ fn can_fail(array: &Scalar) -> bool {
             can_fail(&from[0]) || Scalar::from(Var { id: 0, ty: from_element }).cast(to).can_fail()
         }
         _ => array.can_fail(),
+    }
+}
+
+/// Whether the `array` of these `rows` is known to be short enough to be repeated for each of its elements.
+fn is_short(array: &Scalar, rows: &Rel, planner: &JoinPlanner) -> bool {
+    let is_short_in_sample = || {
+        let (_, sample) = sampled(rows, vec![array.clone()], planner.statistics)?;
+        let sizes = sample.first()?.as_string_opt::<i32>()?.iter().flatten().map(str::len);
+        // The number of copies goes with the size.
+        let (bytes, copies) = sizes.fold((0, 0), |(bytes, copies), size| (bytes + size * size, copies + size));
+        Some(bytes <= MAX_REPEATED_BYTES * copies)
+    };
+    planner.broadcasts == Broadcasts::Always || listed(array).is_some() || is_short_in_sample().unwrap_or(false)
+}
+
+/// The conditions under which a `test` is evaluated, as a test of their own.
+fn guards(test: &Scalar) -> Scalar {
+    match test.arguments() {
+        [guard, inner, _] if test.without_guards() != test => guards(inner).only_if(guard.clone()),
+        _ => Scalar::boolean(true),
     }
 }
 
@@ -106,7 +142,7 @@ impl<'a> ArrayTest<'a> {
         let first = |array: &Scalar| call(Arrays::At, &[array, &Scalar::literal(Type::Int, 1)], ty);
         let (element, mut elements) = (ids.var(ty), call(Arrays::Distinct, &[searched], searched.ty));
         let (mut repeated, mut is_exact) = (None, true);
-        let mut tests = match (self.function, listed(other)) {
+        let tests = match (self.function, listed(other)) {
             (_, Some([only])) => vec![equal(element.into(), only.clone())],
             (Arrays::Overlaps, _) => {
                 let theirs = ids.var(ty);
@@ -131,8 +167,55 @@ impl<'a> ArrayTest<'a> {
                 vec![equal(element.is_null(), is_empty), equal(element.or_else(filler), wanted)]
             }
         };
-        tests.extend((self.is_guarded || !is_exact).then(|| self.test.clone()));
-        Rewrite { repeats: [Some((element, elements)), repeated], tests }
+        let rest = if is_exact { self.is_guarded.then(|| guards(self.test)) } else { Some(self.test.clone()) };
+        Rewrite { repeats: [Some((element, elements)), repeated], tests, rest }
+    }
+
+    /// Whether a `rewrite` for these `inputs` might repeat long arrays. The rows of one of them may have to be `preserved`.
+    fn repeats_long_arrays(
+        &self,
+        rewrite: &Rewrite,
+        inputs: [&Rel; 2],
+        preserved: Option<usize>,
+        planner: &JoinPlanner,
+    ) -> bool {
+        let read = BTreeSet::from_iter(rewrite.all_tests().flat_map(|test| test.columns()));
+        let is_repeated = |side: usize| {
+            rewrite.repeats[side].is_some() && (preserved == Some(side) || self.arrays[side].columns().is_subset(&read))
+        };
+        (0..2).any(|side| is_repeated(side) && !is_short(self.arrays[side], inputs[side], planner))
+    }
+
+    /// A short value that is equal only for rows of one side that meet the same rows.
+    fn digest(&self, side: usize) -> Scalar {
+        if let (1, Some([only])) = (side, listed(self.arrays[side])) {
+            return only.clone().key();
+        }
+        let text = vec![self.arrays[side].clone(), Scalar::literal(Type::Text, "UTF8")];
+        let bytes = Scalar::call(Function::Bytes(Bytes::OfText), text, Type::Bytea);
+        Scalar::call(Function::Bytes(Bytes::Sha256), vec![bytes], Type::Bytea)
+    }
+
+    /// The input of one `side`, joined to the digests of the other's arrays that it meets; and the tests that then stand for this one.
+    fn by_digests(
+        &self,
+        inputs: [&Rel; 2],
+        keys: &[(Scalar, Scalar)],
+        side: usize,
+        ids: &mut Ids,
+    ) -> (Rel, Vec<Scalar>) {
+        let Rewrite { repeats: [first, second], mut tests, rest } = self.rewrite(false, ids);
+        let keys = keys.iter().map(|(a, b)| a.clone().compare(Comparison::Equal, b.clone()));
+        tests.extend(keys.filter(|test| !test.can_fail()));
+        let digests = [0, 1].map(|side| ids.define(self.digest(side)));
+        let [a, b] = [(0, first), (1, second)]
+            .map(|(side, repeat)| inputs[side].clone().extend(vec![digests[side].clone()]).repeated(repeat));
+        let pairs = a.join_on_keys(JoinKind::Inner, b, Vec::new()).filter(tests);
+        let met = digests.map(|digest| ids.define(digest.0));
+        let is_met = |side: usize| self.digest(side).compare(Comparison::Equal, met[side].0.into());
+        let joined =
+            inputs[side].clone().join_on_keys(JoinKind::Inner, pairs.aggregate(met.to_vec(), Vec::new()), Vec::new());
+        (joined.filter(vec![is_met(side)]), [is_met(1 - side)].into_iter().chain(rest.map(settled)).collect())
     }
 }
 
@@ -146,15 +229,15 @@ pub(super) fn has_key(tests: &[Scalar], inputs: [&BTreeSet<Id>; 2]) -> bool {
 impl Rel {
     /// Rewrites each such join of a query whose tests have been pushed down.
     #[recursive]
-    pub(super) fn join_on_elements(&mut self, ids: &mut Ids) {
-        self.inputs_mut().into_iter().for_each(|input| input.join_on_elements(ids));
+    pub(super) fn join_on_elements(&mut self, planner: &JoinPlanner, ids: &mut Ids) {
+        self.inputs_mut().into_iter().for_each(|input| input.join_on_elements(planner, ids));
         let has_array_test = |tests: &[Scalar]| tests.iter().any(|test| ArrayTest::of(test).is_some());
         match self {
             Self::Filter(input, tests) if has_array_test(tests) => {
-                while input.unnest_inner_input(tests, ids).is_some() {}
+                while input.unnest_inner_input(tests, planner, ids).is_some() {}
             }
             Self::Join { tests, .. } if has_array_test(tests) => {
-                if let Some(rewritten) = self.outer_join_on_elements(ids) {
+                if let Some(rewritten) = self.outer_join_on_elements(planner, ids) {
                     *self = rewritten;
                 }
             }
@@ -173,21 +256,31 @@ impl Rel {
     }
 
     /// Rewrites one of the `tests` above these inner joins, if there is one to rewrite.
-    fn unnest_inner_input(&mut self, tests: &mut Vec<Scalar>, ids: &mut Ids) -> Option<()> {
+    fn unnest_inner_input(&mut self, tests: &mut Vec<Scalar>, planner: &JoinPlanner, ids: &mut Ids) -> Option<()> {
         let mut inputs = self.inner_inputs();
         let own = Vec::from_iter(inputs.iter().map(|input| input.ids()));
-        let (index, places, rewrite) = tests.iter().enumerate().find_map(|(index, test)| {
+        let (index, found, places, keys) = tests.iter().enumerate().find_map(|(index, test)| {
             let found = ArrayTest::of(test)?;
             let [a, b] = found.arrays.map(|array| own.iter().position(|own| reads_only(array, own)));
             let (a, b) = a.zip(b).filter(|(a, b)| a != b)?;
             let (keys, _) = split(tests.clone(), &own[a], &own[b]);
-            found.pays([inputs[a], inputs[b]], &keys).then(|| (index, [a, b], found.rewrite(true, ids)))
+            found.pays([inputs[a], inputs[b]], &keys).then_some((index, found, [a, b], keys))
         })?;
-        for (place, repeat) in places.into_iter().zip(rewrite.repeats) {
-            *inputs[place] = std::mem::replace(inputs[place], Self::unit()).repeated(repeat);
+        let (rewrite, pair) = (found.rewrite(true, ids), places.map(|place| &*inputs[place]));
+        let mut added = Vec::from_iter(rewrite.all_tests());
+        if found.repeats_long_arrays(&rewrite, pair, None, planner) && pair.into_iter().all(Self::may_be_copied) {
+            (*inputs[places[1]], added) = found.by_digests(pair, &keys, 1, ids);
+        } else {
+            for (place, repeat) in places.into_iter().zip(rewrite.repeats) {
+                *inputs[place] = std::mem::replace(inputs[place], Self::unit()).repeated(repeat);
+            }
         }
-        tests.splice(index..=index, rewrite.tests.into_iter().map(settled));
+        tests.splice(index..=index, added);
         Some(())
+    }
+
+    fn may_be_copied(&self) -> bool {
+        !self.is_volatile() && self.extent().0 <= MAX_COPIED_OPERATORS
     }
 
     fn repeated(self, repeat: Option<(Var, Scalar)>) -> Self {
@@ -197,7 +290,7 @@ impl Rel {
         }
     }
 
-    fn outer_join_on_elements(&self, ids: &mut Ids) -> Option<Self> {
+    fn outer_join_on_elements(&self, planner: &JoinPlanner, ids: &mut Ids) -> Option<Self> {
         let Self::Join { left, right, kind, keys, tests, .. } = self else { return None };
         let (index, found, is_of_left) = tests.iter().enumerate().find_map(|(index, test)| {
             let found = ArrayTest::of(test)?;
@@ -206,14 +299,20 @@ impl Rel {
         })?;
         let equalities = keys.iter().map(|(a, b)| a.clone().compare(Comparison::Equal, b.clone()));
         let mut tests = Vec::from_iter(tests.iter().cloned().chain(equalities));
-        let may_copy = !self.is_volatile() && self.extent().0 <= MAX_COPIED_OPERATORS;
+        let may_copy = self.may_be_copied();
         if *kind == JoinKind::Full {
-            return may_copy.then(|| full_join([left, right], tests, ids));
+            return may_copy.then(|| full_join([left, right], tests, planner, ids));
         }
-        let Rewrite { mut repeats, tests: added } = found.rewrite(!matches!(kind, JoinKind::Mark(_)), ids);
-        repeats.rotate_left(usize::from(!is_of_left));
-        tests.splice(index..=index, added.into_iter().map(settled));
-        let [of_left, of_right] = repeats;
+        let mut rewrite = found.rewrite(!matches!(kind, JoinKind::Mark(_)), ids);
+        let (side_of_left, pair): (_, [&Self; 2]) = if is_of_left { (0, [left, right]) } else { (1, [right, left]) };
+        if may_copy && found.repeats_long_arrays(&rewrite, pair, Some(side_of_left), planner) {
+            let (right, added) = found.by_digests(pair, keys, 1 - side_of_left, ids);
+            tests.splice(index..=index, added);
+            return Some((**left).clone().join_on_keys(*kind, right, tests));
+        }
+        tests.splice(index..=index, rewrite.all_tests());
+        rewrite.repeats.rotate_left(side_of_left);
+        let [of_left, of_right] = rewrite.repeats;
         let (left, right) = ((**left).clone(), (**right).clone().repeated(of_right));
         let joined = match of_left {
             None => left.join_on_keys(*kind, right, tests),
@@ -262,12 +361,13 @@ fn settled(test: Scalar) -> Scalar {
 }
 
 /// The left join, and the right rows that have no match.
-fn full_join([left, right]: [&Rel; 2], tests: Vec<Scalar>, ids: &mut Ids) -> Rel {
+fn full_join([left, right]: [&Rel; 2], tests: Vec<Scalar>, planner: &JoinPlanner, ids: &mut Ids) -> Rel {
     let found = ids.define(Scalar::boolean(true));
     let is_unmatched = Scalar::from(found.0).is_null();
     let unmatched = right.clone().join_on_keys(JoinKind::Left, left.clone().extend(vec![found]), tests.clone());
     let matched = left.clone().join_on_keys(JoinKind::Left, right.clone(), tests);
-    let [matched, unmatched] = [matched, unmatched].map(|join| join.outer_join_on_elements(ids).unwrap_or(join));
+    let [matched, unmatched] =
+        [matched, unmatched].map(|join| join.outer_join_on_elements(planner, ids).unwrap_or(join));
     let columns = [left.columns(), right.columns()].concat();
     let branches = [matched, unmatched.filter(vec![is_unmatched])].map(|rows| rows.project(keep(columns.clone())));
     Rel::Union(columns, branches.into())

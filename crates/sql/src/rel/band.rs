@@ -13,6 +13,8 @@ use crate::value::{Interval, Type};
 #[derive(Default)]
 pub(super) struct Band {
     pub keys: Vec<[Scalar; 2]>,
+    /// Values that must differ, as in `b.id <> a.id`.
+    pub unlike: Option<[Scalar; 2]>,
     /// Tests of the subquery's rows alone.
     pub filters: Vec<Scalar>,
     /// The [positions](Scalar::position) that are compared.
@@ -78,7 +80,11 @@ impl Band {
             .into_iter()
             .find(|([a, b], _)| is_of(a, own) && is_of(b, outer))?;
         match comparison {
-            Comparison::NotEqual => return None,
+            Comparison::NotEqual => {
+                (!test.can_fail() && self.unlike.is_none()).then_some(())?;
+                self.filters.push(sides[0].is_null().not());
+                self.unlike = Some(sides.map(Scalar::clone));
+            }
             Comparison::Equal | Comparison::Same => {
                 (!test.can_fail()).then_some(())?;
                 self.filters.extend((comparison == Comparison::Equal).then(|| sides[0].is_null().not()));

@@ -4,6 +4,8 @@
 //! the bands are. So the subquery's rows and the *questions*, which are the outer query's rows or their distinct values, are put in one order.
 //! Each question then has its band as its frame, in which the other questions count for nothing.
 //!
+//! A test such as `b.id <> a.id` takes a second window, which has `id` as a further key. Its counts and sums are subtracted.
+//!
 //! A change makes a window compute its neighbours again, be they questions or not. So this pays only if there are about as many
 //! questions as rows.
 
@@ -24,8 +26,9 @@ const MAX_ROWS_PER_QUESTION: f64 = 8.0;
 impl Band {
     /// The position of a row of one side, which raises the errors that the tests would.
     fn position(&self, side: usize) -> Scalar {
-        let position = self.positions()[side].clone();
-        self.fallible[side].iter().fold(position, |position, value| position.only_if(value.is_null().not()))
+        // No row differs from a question's NULL.
+        let needed = self.fallible[side].iter().chain(self.unlike.iter().map(|values| &values[side]));
+        needed.fold(self.positions()[side].clone(), |position, value| position.only_if(value.is_null().not()))
     }
 
     /// A window with this band as its frame, as yet without its function.
@@ -51,6 +54,8 @@ impl Band {
 /// Window functions of values that the subquery's rows have, and the questions lack.
 struct Functions<'a> {
     over: Window,
+    /// The window of the rows that a band leaves out, as they are not [unlike](Band::unlike) the question.
+    left_out: Option<Window>,
     operands: Vec<(Var, Scalar)>,
     windows: Vec<(Var, Window)>,
     ids: &'a mut Ids,
@@ -58,11 +63,28 @@ struct Functions<'a> {
 
 impl Functions<'_> {
     fn add(&mut self, function: WindowFunction, operand: Scalar, ty: Type) -> Scalar {
+        let all = self.add_over(self.over.clone(), function, operand.clone(), ty);
+        let Some(left_out) = self.left_out.clone() else { return all };
+        let zero = |ty| Scalar::literal(ty, 0);
+        let left_out = self.add_over(left_out, function, operand.clone(), ty).or_else(zero(ty));
+        let (rest, count) = (
+            Scalar::call(Function::Arithmetic(Arithmetic::Subtract), vec![all, left_out], ty),
+            WindowFunction::Fold(Fold::Count),
+        );
+        match function == count {
+            true => rest,
+            false => {
+                rest.only_if(self.add(count, operand, Type::BigInt).compare(Comparison::Greater, zero(Type::BigInt)))
+            }
+        }
+    }
+
+    fn add_over(&mut self, over: Window, function: WindowFunction, operand: Scalar, ty: Type) -> Scalar {
         if self.operands.iter().all(|known| known.1 != operand) {
             self.operands.push(self.ids.define(operand.clone()));
         }
         let operand = self.operands.iter().find(|known| known.1 == operand).expect("just added").0;
-        let window = Window { function, arguments: vec![operand.into()], ..self.over.clone() };
+        let window = Window { function, arguments: vec![operand.into()], ..over };
         if self.windows.iter().all(|known| known.1 != window) {
             self.windows.push((self.ids.var(ty), window.clone()));
         }
@@ -93,6 +115,16 @@ impl Functions<'_> {
     }
 }
 
+impl Aggregate {
+    /// Whether its result for some rows is the difference of two others. A sum of floats or of any scale is no plain number.
+    fn can_be_subtracted(&self) -> bool {
+        matches!(self.function, Fold::Count | Fold::Sum)
+            && !self.distinct
+            && self.ty().digits().is_some()
+            && !self.arguments.iter().any(Scalar::can_fail)
+    }
+}
+
 impl Rel {
     /// This aggregate for each row of `questions`, beside that row, if it is one of a band and a window pays.
     pub(super) fn aggregate_bands(&self, questions: &Self, planner: &JoinPlanner, ids: &mut Ids) -> Option<Self> {
@@ -105,12 +137,15 @@ impl Rel {
         (constants.iter().all(|key| key.1.as_literal().is_some()) && aggregates.iter().all(is_simple)).then_some(())?;
         let (rows, tests) = input.clone().lift(&questions.ids(), ids)?;
         let band = Band::of(&tests, &rows.ids(), &questions.ids())?;
+        (band.unlike.is_none() || aggregates.iter().all(|(_, call)| call.can_be_subtracted())).then_some(())?;
         (rows.free().is_empty() && questions.free().is_empty() && pays(&rows, questions, planner, ids)).then_some(())?;
 
-        let keys = Vec::from_iter(band.keys.iter().map(|[own, _]| ids.var(own.ty)));
+        let compared = Vec::from_iter(band.keys.iter().chain(&band.unlike));
+        let keys = Vec::from_iter(compared.iter().map(|[own, _]| ids.var(own.ty)));
         let (position, is_question) = (ids.var(Type::BigInt), ids.var(Type::Boolean));
-        let over = band.window(&keys, position);
-        let mut functions = Functions { over, operands: Vec::new(), windows: Vec::new(), ids };
+        let over = band.window(&keys[..band.keys.len()], position);
+        let left_out = band.unlike.is_some().then(|| band.window(&keys, position));
+        let mut functions = Functions { over, left_out, operands: Vec::new(), windows: Vec::new(), ids };
         let results = aggregates.iter().map(|(var, call)| (*var, functions.aggregate(call, &rows.columns())));
         let shown = results.chain(constants.iter().cloned()).chain(keep(questions.columns())).collect();
         let mut tests = vec![is_question.into()];
@@ -123,7 +158,7 @@ impl Rel {
         let Functions { operands, windows, .. } = functions;
         let absent = |(var, _): &(Var, Scalar)| (*var, Scalar::null(var.ty));
         let shared = |side: usize| {
-            let keys = keys.iter().zip(&band.keys).map(|(&key, values)| (key, values[side].clone()));
+            let keys = keys.iter().zip(&compared).map(|(&key, values)| (key, values[side].clone()));
             Vec::from_iter(keys.chain([(position, band.position(side)), (is_question, Scalar::boolean(side == 1))]))
         };
         let asked = keep(questions.columns());

@@ -50,7 +50,8 @@ impl Rel {
         self.inputs_mut().into_iter().for_each(|input| input.narrow_bands(planner, ids));
         let Self::Join { left, right, kind: JoinKind::Mark(_), keys, tests, .. } = self else { return };
         let bare = Vec::from_iter(tests.iter().map(|test| unguarded(test, &left.ids())));
-        let Some(band) = Band::of(&bare, &right.ids(), &left.ids()).filter(|band| band.keys.is_empty()) else { return };
+        let is_plain = |band: &Band| band.keys.is_empty() && band.unlike.is_none();
+        let Some(band) = Band::of(&bare, &right.ids(), &left.ids()).filter(is_plain) else { return };
         let ([own, asked], partition) = (band.positions(), Vec::from_iter(keys.iter().map(|key| key.1.clone())));
         let stretch = band.ends[0].zip(band.ends[1]).map(|(low, high)| {
             let width = number((high - low).max(2));

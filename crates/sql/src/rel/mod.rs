@@ -480,7 +480,7 @@ impl Rel {
     pub fn optimize(self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
         let mut rel = self.push(Vec::new());
         rel.remove_redundant();
-        rel.join_on_elements(ids);
+        rel.join_on_elements(planner, ids);
         if planner.broadcasts != Broadcasts::Inapplicable {
             rel.rewrite_idioms(columns, planner.statistics, ids);
             rel.narrow_bands(planner, ids);

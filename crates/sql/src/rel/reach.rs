@@ -7,8 +7,9 @@ use crate::scalar::{Exclusion, Fold, Frame, Function, Local, Node, Scalar, Unit,
 use crate::value::rows::reader;
 use crate::value::{Interval, Type};
 
-/// The most distant rows that one function may read. They are found anew for each change.
-const MAX_DISTANT_ROWS: u64 = 1024;
+/// The most distant rows that one function may read. Each costs about 20 µs at every place where rows change, so with
+/// many more, a few hundred scattered changes take longer than computing a long partition whole.
+const MAX_DISTANT_ROWS: u64 = 32;
 
 /// What a function needs of the rows that are out of reach, if its frame has an unbounded end.
 enum Beyond {

@@ -3,6 +3,7 @@
 //! Totals are private to a view, as they depend on its filter. Where each group has only a few rows, they save little
 //! work, and many such views are better served by one shared index: see `has_small_groups` in [`Plan::Aggregate`].
 
+use arrow::array::ArrayRef;
 use recursive::recursive;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
@@ -17,7 +18,17 @@ use crate::statistics::Statistics;
 pub(super) const MAX_ROWS_PER_GROUP: f64 = 32.0;
 
 /// How many rows share the `keys` of a random one at most, if `rel` is some rows of a sampled relation.
-pub(super) fn rows_per_key(mut rel: &Rel, mut keys: Vec<Scalar>, statistics: &Statistics) -> Option<f64> {
+pub(super) fn rows_per_key(rel: &Rel, keys: Vec<Scalar>, statistics: &Statistics) -> Option<f64> {
+    let (relation, values) = sampled(rel, keys, statistics)?;
+    Some(SampledKeys::of(&values)?.rows_per_key_in(statistics.rows(relation)))
+}
+
+/// The sampled relation of which `rel` is some rows, and the values in its sample of those `keys` that aren't constant.
+pub(super) fn sampled(
+    mut rel: &Rel,
+    mut keys: Vec<Scalar>,
+    statistics: &Statistics,
+) -> Option<(RelationId, Vec<ArrayRef>)> {
     while let Rel::Filter(input, _) | Rel::Project(input, _) | Rel::Window(input, _) = rel {
         if let Rel::Project(_, columns) = rel {
             keys.iter().all(|key| key.size() < 100).then_some(())?;
@@ -32,7 +43,7 @@ pub(super) fn rows_per_key(mut rel: &Rel, mut keys: Vec<Scalar>, statistics: &St
         let read = Option::<Vec<_>>::from_iter(read.iter().map(sample))?;
         key.evaluate_on_sample(&read)
     });
-    Some(SampledKeys::of(&values.collect::<Option<Vec<_>>>()?)?.rows_per_key_in(statistics.rows(*relation)))
+    Some((*relation, values.collect::<Option<_>>()?))
 }
 
 /// Sets `has_small_groups` throughout a plan.
