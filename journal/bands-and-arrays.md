@@ -19,6 +19,11 @@ The range join didn't see through that condition. Now it does, and an end that f
 | | **Each row answers for the bands that start after the row before it** | Built. A band of a day was not ready in 10 s; now 0.44 s. It adds a stage, so a sample must show over 32 pairs a row. |
 | an outer join on its left side's array | A union of the pairs and the unmatched rows | Not built. It needs the same search for the unmatched rows, and a rule for each kind of join. |
 | | **Match the distinct left values, and join those back** | Built. It stores the pairs once: 1.3 s, where the inner join takes 0.16. |
+| `b.id <> a.id` | `EXCLUDE CURRENT ROW` | Not built. It needs a proof that both sides are the same row, and doesn't serve `b.usr <> a.usr`. |
+| | **Subtract a second window, with `id` as a further key** | Built: 4.0 s for the count over six hours. It serves counts and exact sums alone. |
+| long arrays | Test all pairs, as before | 20 arrays of 5,000 elements and 300 rows took over 12 s on a busy machine. |
+| | Copy the array with each element | Built first. Those arrays made 3 GB of copies, and reads ran out of memory. It stays for arrays that a sample shows to be short. |
+| | **Repeat a digest, and join the pairs of digests back** | Built: 0.1 to 0.9 s for those. The `LEFT JOIN` below takes 0.85 s this way, and 0.80 with copies. It adds two stages. |
 
 An operand such as `price * quantity` may fail only for a row that is in some band. A window computes it for all, so it hands each band its first failing row, and the band computes the operand again.
 
@@ -41,8 +46,10 @@ statement, of which 8 to 12 ms are spent without any view. DuckDB 2.0 had two th
 | `avg` over an hour, without a key | 4.9 | 43 | 74 |
 
 **What stands in the way.** Arrays are stored as text, and `&&` parses two for each pair. A band without a key is one partition, which one worker stores, and an update changes 3,600 results.
-A band of months, or with a further test between the two rows such as `b.id <> a.id`, still forms its pairs.
+A band of months still forms its pairs. So does one with a further test between the two rows, other than one `<>` under a count or an exact sum.
+The window computes a band's ends for all rows, so one that overflows fails the view even if no row has its key.
 
 **A wrong answer before it landed:** with `b.at < a.at` alone, an outer row whose time was NULL sorted last, and so had all rows in its frame. The comparison with PostgreSQL found it.
+Over 1,000 random queries (`tests/views/test_band_and_array_fuzz.py`) then found no other.
 
 **A wrong guess:** that a band is always written with `BETWEEN`. Of 21 other spellings, three subtracted the two times, and were refused until `sql/rel/differences` was added.

@@ -35,5 +35,8 @@ A change's cost is the processor time of both workers for one statement, of whic
 | `count(DISTINCT)` of a partition | 0.39 | 0.19 | 14 | 42 |
 | a sum with `EXCLUDE CURRENT ROW` | 0.73 | 0.45 | 15 | 13 |
 
-**What stands in the way.** One worker stores a series. Bounds are kept in memory only, so the first change after a restart or a merge reads one column of the new segments.
+**A limit that was too high.** A function could first read 1,024 distant rows. With `nth_value(x, 700)` over 200,000 rows, deleting 200 scattered rows took 3.3 s, and
+half of all rows 17 s, where computing the partition whole takes 0.1 s and 1.6 s. Each place that changes costs about 20 µs for each distant row, so the limit is 32.
+
+**What stands in the way.** One worker stores a series. Updating 2,000 scattered rows of 200,000 takes 0.3 s under a running maximum, and took 0.05 s when that was computed whole. Bounds are kept in memory only, so the first change after a restart or a merge reads one column of the new segments.
 Rows that have been deleted are read again by each search that their bounds attract, until a merge drops them.

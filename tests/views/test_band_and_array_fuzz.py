@@ -263,8 +263,9 @@ def test_random_views_and_reads_equal_postgres(oracle, draw_tests, seed):
             victim = cluster.workers[-1]
             cluster.stop(victim, signal.SIGKILL)
             cluster.revive(victim)
-            patiently(cluster.sql, "FLUSH")
-        oracle.run(*(draw_change(random) for _ in range(4)))
+        for change in [draw_change(random) for _ in range(4)]:
+            patiently(cluster.sql, change)
+            oracle.postgres.execute(change)
         check()
     oracle.run("DELETE FROM t")
     check()
