@@ -106,6 +106,8 @@ With `--variant sliding` and 5M rows, one run each on a crowded machine: before,
 **A narrow path for uploads.** At 200 kB a second each commit takes longer than the last, so by the time that one had waited for 4 s, views were 8 s stale. Two uploads that witnesses have outrun now suffice once a commit has waited for 1 s.
 The worker then went after 3.8 s in three runs of four, and after 8.6 s in the fourth. A worker whose probe has failed reported no overdue uploads, so that an outage is left to the probes; but its probe had only waited behind those uploads.
 It now goes on reporting if a slow upload has just succeeded. In ten runs it went after 3.8 to 6.3 s. Views were about 4 s stale in the six quickest, and 5.1 to 5.6 s in the other four.
+That leaves the case in which the very first slow upload is large, as after a late commit. The probe then fails before any slow upload has succeeded. In eight runs on a crowded machine the worker went after 5.5 to 10.3 s,
+and views were up to 13 s stale. So it remains a known issue. The worker would have to see that an upload is making progress.
 
 **A bulk load.** On 24 machines a sound worker went, as commits had "waited for it alone for 5s of 13s". All commits were late by the load, and the 5 s were one request to the store. The worst commit now doesn't count, where the first didn't.
 We first required three commits that had each waited for it alone. But with two in flight, the second of them hides the wait.
