@@ -19,7 +19,7 @@ DuckDB had 2.5 GB in all of them. The views that lost most:
 | view | seconds | DuckDB | cause |
 | --- | --: | --: | --- |
 | `refund_chain`, 10M rows, 1 GiB | not ready after a minute | 0.59 | broadcasts a million accounts, which change all the time |
-| `latest`, the same | not ready after a minute | 0.86 | its top 1 catches up more slowly than 35,000 updates a second arrive |
+| `latest`, the same | not ready after a minute | 0.86 | [the tables' upkeep leaves it no room](#why-latest-is-not-ready) |
 | `payers`, the same | 8.7 | 0.51 | 4 core-seconds of steps wait behind the tables' upkeep. This run and the next were being profiled |
 | `largest`, the same | 7.2 | 0.10 | likewise; and a table beyond memory is not [truncated](truncation.md), so every row is stored |
 | `by_country`, the same | 4.1 | 0.35 | broadcasts the accounts |
@@ -70,9 +70,20 @@ Two rules were added (`sql/rel/joins/cost`). A key of text or a UUID pays for it
 of the memory, as the worker then builds no hash table, and searches runs for each row. The second rule was not timed by itself. Stored views keep their plans.
 
 **What it costs:** such a join now stores sums or rows of its large side, 68 MiB against 38 for `by_country`, and each change to that side is sent and stored. In return a change to the small side needs no rescan or local index.
-Upkeep was not measured. If the small side never changes, the old plan may be the quicker.
 
-**Wrong guess:** that memory alone decided it. With three times the memory the broadcast still lost. The real cause is how often the small side changes, which the planner doesn't know. Keys of integers are costed as before.
+**With ample memory the old plan is now the quicker,** as the table above compared it without the new hash table of strings. These runs are of one later binary, in which `broadcast_joins = always` gives the old plan, on four cores with priority over other work:
+
+| `by_country`, seconds to ready, the two plans in turn | broadcast | as it is planned now |
+| --- | --: | --: |
+| 3 GiB, accounts never change | 0.61 | 1.2 |
+| 3 GiB, 4,900 accounts change a second | 0.77, 0.59, 0.87, 1.0 | 1.5, 2.3, 1.4, 1.3 |
+| 1 GiB, the same | 1.9, 10.5, over 45, 44.7 | 4.9, 5.1, 7.9, 3.4 |
+| cores for the view's upkeep at 3 GiB: accounts never change; they do | 0.03; 0.21 | 0.06; 0.12 |
+
+The rule stays: it costs a factor of two at 3 GiB, and prevents a collapse at 1 GiB. Telling the cases apart needs the small side's rate of change and the cluster's idle time.
+On that copy of the tables `refund_chain` had one plan and one time, 1.6 to 1.9 s at 3 GiB, with and without the rules. So its gain above is not general.
+
+**Wrong guess:** that memory alone decided it. With three times the memory and busy cores the broadcast still lost. It also matters how often the small side changes, which the planner doesn't know. Keys of integers are costed as before.
 
 ## Kernels
 
@@ -87,6 +98,20 @@ Each gain is read from the milliseconds that `perf` counted in its own functions
 **No total shows these:** TPC-H took 14.2 core-seconds before and 14.5 after, TPC-DS without load 45.9 and 51.8, and tickets at 3 GiB 4.1 and 3.9. By the table they are worth about 2% of either suite.
 
 **Withdrawn:** not searching a block that its index shows to lie within the page. Keys took 637 ms to spell before, and 681 after. The figures "after" are of a build that still had it.
+
+## Why `latest` is not ready
+
+It was created five times at 1 GiB, under 50,000 random updates a second. Three times it was ready in 5.6 to 9.1 s, and twice not after 45 s. In the first of those two it had caught up after 6 s, and then failed one trial after another.
+
+| seconds of each period of 1.4 s | |
+| --- | --: |
+| applying the tables' changes, in the load's first 45 s | 0.3 to 0.8 |
+| the same afterwards, with or without the view | 0.8 to 1.7 |
+| the view, in its trials | 0.2 to 0.6 |
+
+So the cluster is at the 80% up to which views are admitted, and later beyond it. Why the tables became dearer was not traced: their runs went from 9 to 16, and the machine was shared.
+In a profile of one attempt that succeeded, epochs had 35% of the samples, flushes and merges 28%, and the view's steps 33%. Reading blocks from the disk cache and checking them was a fifth of the epochs' time, and no other function had over 6% of it.
+Admitting the view would only make it late. What has to fall is the cost of finding the old row for an update.
 
 ## What stands in the way
 
