@@ -124,7 +124,12 @@ impl Session {
         if view.index().is_some() || draft.find(&view.name).is_some() {
             return Ok(creation);
         }
-        let upstream = Binding::from_iter(view.needs().filter_map(|id| Some(Premise::columns(id, draft.get(id)?))));
+        let gone = || {
+            SqlState::CONFLICT
+                .error(format!("a relation that \"{}\" reads has just been dropped; try again", view.name))
+        };
+        let premises = view.needs().map(|id| Ok(Premise::columns(id, draft.get(id).ok_or_else(gone)?)));
+        let upstream = premises.collect::<Result<Binding>>()?;
         if upstream.check(&committed).is_err() {
             return Err(refusal("create a materialized view on a relation that it has created or altered"));
         }
