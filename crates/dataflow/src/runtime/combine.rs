@@ -15,6 +15,9 @@ use seamline_store::{ArrangementId, Block, Layout};
 use crate::host::run_on;
 use crate::{Host, shard};
 
+/// The most rows that are added up as a sample, which takes about 2 ms. One partition may have all, as of a broadcast join's small side.
+const MAX_SAMPLE_ROWS: usize = 1 << 16;
+
 /// One receiver's rows of one arrangement.
 pub(super) struct Share {
     pub receiver: WorkerIndex,
@@ -34,11 +37,14 @@ impl Share {
         shard::ranges(sizes, count.max(1) as usize)
     }
 
-    /// About what part of its rows their sum has, by those of one partition.
+    /// About what part of its rows their sum has, by those of one partition. If that has too many to try, all are taken to stay.
     fn kept_part(&self) -> f64 {
         let all = || self.blocks.iter().flat_map(Block::partitions);
         let Some((sample, _)) = all().next() else { return 0.0 };
         let rows: usize = all().filter(|(partition, _)| *partition == sample).map(|(_, rows)| rows.len()).sum();
+        if rows > MAX_SAMPLE_ROWS {
+            return 1.0;
+        }
         Block::merge_within(&self.layout, &self.blocks, sample..sample + 1).len() as f64 / rows as f64
     }
 }
@@ -73,4 +79,26 @@ pub(super) async fn combine(host: &Host, shares: Vec<Share>, max_bytes: u64) -> 
         }
     };
     try_join_all(Vec::from_iter(shares.into_iter().map(add_up))).await
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use seamline_core::{Changes, RelationId};
+    use seamline_store::Sorted;
+
+    use super::*;
+
+    #[test]
+    fn a_partition_is_a_sample_only_while_it_is_small() {
+        let layout = Arc::new(Layout::new(vec![DataType::Int64], &[0], &[]));
+        let columns = vec![Arc::new(Int64Array::from_iter_values(0..MAX_SAMPLE_ROWS as i64)) as _];
+        let rows = Changes { columns, weights: vec![1; MAX_SAMPLE_ROWS].into() };
+        let id = ArrangementId { relation: RelationId::UNIT, index: 0 };
+        for (partitions, kept_part) in [(64, 0.25), (1, 1.0)] {
+            let blocks = vec![Block::pack(&Sorted::new(&layout, &rows, partitions)); 4];
+            assert_eq!(Share { receiver: 0, id, layout: layout.clone(), blocks }.kept_part(), kept_part);
+        }
+    }
 }
