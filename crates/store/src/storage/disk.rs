@@ -5,7 +5,7 @@
 //! same reason nothing is recorded about the files, and a restarted worker uses them at once. They are sparse: a part
 //! that was never fetched reads as zeros, and fails its checksum like any other damage.
 //!
-//! Nor is the disk trusted to answer. Every call that can wait for it runs on the blocking pool. A read that is overdue is a miss, as are
+//! Nor is the disk trusted to answer. Every call that can wait for it runs on a blocking pool. A read that is overdue is a miss, as are
 //! all that would need the device until it ends. A write that takes long goes on [behind](super::write_behind) its caller, or is dropped.
 //!
 //! An object is *hot* while epochs use it, and else *cold*. Cold objects have the free room, or an eighth of the cache if that is
@@ -19,14 +19,14 @@ use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, openat2};
 use seamline_core::{Extent, Generation, ObjectName};
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::time::timeout;
 
 use crate::storage::write_behind::{Pieces, Urgency, WritesBehind};
@@ -137,7 +137,7 @@ impl DiskCache {
         }
         if slow.len() + unopened.len() > 0 && self.reads.overdue().is_none() {
             let this = self.clone();
-            let done = within(OVERDUE, move || this.read_blocking(slow, unopened)).await;
+            let done = within(OVERDUE, Handle::current, move || this.read_blocking(slow, unopened)).await;
             done.into_iter().flatten().for_each(|read| read.verify_into(&mut found));
         }
         found
@@ -179,7 +179,7 @@ impl DiskCache {
         }
         let (this, pieces) = (self.clone(), Arc::new(pieces));
         let pending = Arc::downgrade(&pieces);
-        if within(patience, move || this.write_blocking(name, &pieces)).await.is_none() {
+        if within(patience, writing_runtime, move || this.write_blocking(name, &pieces)).await.is_none() {
             self.behind.add(name, pending);
         }
     }
@@ -210,7 +210,7 @@ impl DiskCache {
         let overdue = self.watch.overdue().and_then(|(_, place)| place);
         let overdue = overdue.and_then(|(name, offset)| Some((self.path(name)?, offset)));
         let turn = self.probing.clone().lock_owned().await;
-        within(Duration::MAX, move || {
+        within(Duration::MAX, writing_runtime, move || {
             if let Some((path, offset)) = overdue {
                 let _ = File::options().write(true).open(&path);
                 let _ = File::open(path).and_then(|file| file.read_at(&mut [0], offset));
@@ -290,7 +290,7 @@ impl DiskCache {
         } else if let Some(turn) = self.deleting.clone().try_lock_owned().ok().filter(|_| !self.swept.lock().is_empty())
         {
             let this = self.clone();
-            tokio::task::spawn_blocking(move || (this.delete_swept(), drop(turn)));
+            writing_runtime().spawn_blocking(move || (this.delete_swept(), drop(turn)));
         }
         unneeded
     }
@@ -406,9 +406,23 @@ fn has_threads() -> bool {
     Handle::try_current().is_ok_and(|runtime| runtime.runtime_flavor() != RuntimeFlavor::CurrentThread)
 }
 
-/// Runs work that may wait for the device on the blocking pool, if there is one. After this `time` it goes on without its caller.
-async fn within<T: Send + 'static>(time: Duration, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    if has_threads() { timeout(time, tokio::task::spawn_blocking(work)).await.ok()?.ok() } else { Some(work()) }
+/// The runtime whose blocking pool changes the cache's files. A caller's own may have few threads, which writes to a stalled disk would
+/// all keep. Its requests to the store would then wait as well, as they need one to use a folder or to look up a host's name.
+fn writing_runtime() -> Handle {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_current_thread().thread_name("cache-writes").build().expect("it needs no thread or file yet")
+    });
+    RUNTIME.handle().clone()
+}
+
+/// Runs work that may wait for the device on the blocking pool of a `runtime`, if there are threads. After this `time` it goes on without
+/// its caller.
+async fn within<T: Send + 'static>(
+    time: Duration,
+    runtime: fn() -> Handle,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    if has_threads() { timeout(time, runtime().spawn_blocking(work)).await.ok()?.ok() } else { Some(work()) }
 }
 
 /// One system call's worth of reading: adjacent extents of a file, each into a buffer of its own.
@@ -531,6 +545,23 @@ mod tests {
         }
         assert_eq!(found.iter().take_while(|it| it.as_deref() == Some(&bytes[..10])).count(), 64);
         assert_eq!(found.iter().flatten().count(), 64);
+    }
+
+    #[test]
+    fn a_stalled_write_keeps_no_thread_of_its_callers_pool() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = Arc::new(DiskCache::open(Some(folder.path().into()), u64::MAX).unwrap());
+        let path = cache.path(name(0)).unwrap();
+        rustix::fs::mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        let runtime = Builder::new_multi_thread().worker_threads(1).max_blocking_threads(1).enable_time().build();
+        let runtime = runtime.unwrap();
+        let is_free = runtime.block_on(async {
+            cache.write(name(0), vec![(0, "bytes".into())], Urgency::Foreground).await;
+            timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await.is_ok()
+        });
+        let _reader = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty());
+        drop(runtime);
+        assert!(is_free);
     }
 
     #[test]
