@@ -1,4 +1,4 @@
-# Nothing waits for the cache's disk
+# Not waiting for the cache's disk
 
 **Problem.** [Among 24 machines](where-the-time-goes.md#what-stands-in-the-way), one worker's disk took over 15 s for single requests, and all views became 35 s stale. The bucket had all that the commits needed.
 
@@ -21,4 +21,14 @@ The last two were not in our first list. The leader had logged that the worker g
 
 **Tests.** `tests/faults/test_stalled_disk.py` blocks writes with FIFOs, and reads with leases. We have not stalled a real device.
 
-**What can still wait.** A page fault in the program's own binary or a write to its log, if those are on the same disk; rows that a query spills; and a store that is itself a folder on that disk.
+## Writes have threads of their own
+
+At first a write that went on behind its caller kept a thread of the caller's blocking pool. An epoch's has only three more than the worker has cores, and its requests to a store that is a folder need them too.
+We slowed the cache's files with a preloaded library. With an empty cache, stalled writes and upserts into eight tables, nothing was committed in 15 s. So writes, deletions and probes now run on a pool that does nothing else.
+
+## What can still wait
+
+Reads still use their caller's pool, as that bounds their number and keeps a backfill's from queueing ahead of an epoch's. With a warm cache and stalled reads, the same upserts were not committed in 20 s, whereas one table's took 2 s.
+That was with a folder. A bucket needs such a thread only to look up its host's name, which we have not tried. The cure is a second bounded pool for each class of work.
+
+The disk is also waited for by a page fault in the program's own binary or a write to its log, if those are on the same disk; rows that a query spills; and a store that is itself a folder on that disk.
