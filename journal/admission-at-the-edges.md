@@ -30,6 +30,7 @@ Until a load ends, nothing that the leader sees tells it from an endless one. A 
 | **A producer that sent for half a second before it was first held back is a stream** | Built. A bulk load fills two quotas at once. Beside such a stream a view has 15 s, once the overload has lasted for 25. |
 
 A bulk load whose client offers under four times the cluster's capacity looks like a stream. That is why the view has 15 s, where it has 5 beside a steady rate that no longer fits.
+A view that was created 30 s into a load at twice the capacity was refused at 46 s, and the load ended at 59 s.
 
 ## An owner's limit
 
@@ -50,6 +51,22 @@ The next data epoch was an early trial, with 0.4 s of changes, but its load was 
 
 Staleness was then 3.0 and 3.3 s in the first twelve seconds, and 4.1 s in a run of a minute. In that run a later trial let in one view too many, for a load of 0.87.
 
+## A margin for costly views
+
+That test still failed in one of seven runs. We blamed flushes and merges, but these views have next to no state. Traces of four runs showed two other causes. A view took about 0.1, and eight or nine entered, for loads up to 0.95.
+
+- **The shortest trials are too rough.** One of 0.2 s has two or three batches. Nine views entered in three such trials within two seconds, before any regular epoch had run.
+- **A view that doesn't fit is tried for 50 s, and enters at the quickest moment.** The same eight views took from 1.32 to 1.80 s of each 2 s. In two runs the ninth entered after 36 s.
+
+| option | |
+| --- | --- |
+| A limit of 0.7 for all views | Not built. It would also refuse cheap views, which overshoot by little. |
+| Judge by the highest load of the last minute | Not built. After any overload or failover, ordinary views would wait for that minute. |
+| **A view must leave as much room as it takes, up to 0.1.** A short trial's cost counts up to one and a half times | Built. Cheap views still enter up to 0.8, and a single view of over 0.7 is refused. |
+
+Late in the minute, the load was then 0.75 to 0.79 on average, where it had been 0.82 to 0.90 (four runs each, two at a time on four cores of a busy host). Seven or eight views entered.
+The longest of those epochs took 1.9 s, and 2.2 before. The two rules were not measured apart.
+
 ## One cold epoch on 24 machines
 
 After a worker was lost, its successor's first epoch took 4.4 s. At 3 s the epoch counted as late, and the last 37 of 900 views were stopped, as each took twice its usual time there.
@@ -67,6 +84,8 @@ After each fault in that run, the backlog drained at 1.1 times the rate of arriv
 
 A gateway hands its home the batches that have arrived as one group, and waits for their admission. A batch counted as arrived only if it lay within one HTTP/2 frame, of 16 KiB. So each larger one made a round trip of its own.
 With 15 ms on the answers between two workers, a stream of 48 kB batches got 50 a second, where the benchmark's need 40. The gateway now joins the frames that have arrived, for batches of up to 256 KiB. That stream then got 168 a second, and 174 when it entered at its home (one run each, on a busy host).
+
+Groups cost memory. With 150 held-back streams of 100 kB batches, a worker of 256 MiB peaked at 158 MiB, and at 135 before. With 500 it peaked at 335 and 306, and many streams were cut off either way.
 
 ## Two checks
 

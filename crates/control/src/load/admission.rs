@@ -31,6 +31,8 @@ pub(crate) struct Entrant {
 /// build puts down for a change that is.
 const BUDGET_PER_CHANGE: f64 = 10e-6;
 const MAX_UNDERESTIMATE: f64 = 10.0;
+/// By what part a view may cost more than the shortest trial shows. That has the changes of a few batches, and may have missed one.
+const MAX_TRIAL_ERROR: f64 = 0.5;
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -103,14 +105,16 @@ impl Admission {
             *times.entry(view).or_default() += time / reports.len() as u32;
         }
         load.observe((epoch, is_trial), times.values().sum(), reports);
-        latest.keys().filter_map(|view| times.get(view)).for_each(|&time| load.add(share(time, epoch.period)));
+        let error = MAX_TRIAL_ERROR * (1.0 - share(epoch.period, MAX_PERIOD)).max(0.0);
+        let at_most = |time| share(time, epoch.period) * (1.0 + error);
+        latest.keys().filter_map(|view| times.get(view)).for_each(|&time| load.add(at_most(time)));
 
         let ranked = if entrants.is_empty() { Vec::new() } else { by_rank(catalog) };
         let mut left_out = Vec::new();
         for view in ranked.into_iter().filter(|view| !trailing.contains(view)) {
             let Some(&Entrant { period }) = entrants.get(&view) else { continue };
             let time = times.get(&view).copied().unwrap_or_default();
-            match share(time, if period == MAX_PERIOD { epoch.slot } else { epoch.period }) {
+            match if period == MAX_PERIOD { share(time, epoch.slot) } else { at_most(time) } {
                 cost if cost <= load.room() => load.add(cost),
                 _ => {
                     let fitting = MAX_PERIOD.mul_f64((2.0 * share(time, MAX_PERIOD) / load.room().max(0.01)).min(1.0));
@@ -138,4 +142,23 @@ fn by_rank(catalog: &Catalog) -> Vec<RelationId> {
         }
     }
     order
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shorter_a_trial_is_the_more_room_a_view_keeps_beyond_what_it_took() {
+        for (milliseconds, kept) in [(200, 0.29), (1000, 0.25), (2000, 0.2)] {
+            let (mut admission, mut load, view) = (Admission::default(), Load::default(), RelationId(1));
+            let (room, period) = (load.room(), Duration::from_millis(milliseconds));
+            admission.unmeasured.insert(view, 0.0);
+            admission.enter(RelationId(2), admission.entrant(RelationId(2), false));
+            let reports = [EpochReport { view_times: vec![(view, period / 5)], ..EpochReport::default() }];
+            let epoch = DataEpoch { took: period / 5, period, slot: MAX_PERIOD };
+            admission.judge(&mut load, epoch, &reports, (&Catalog::default(), &BTreeSet::new()));
+            assert!((room - load.room() - kept).abs() < 0.001, "{} of {room} is left", load.room());
+        }
+    }
 }

@@ -25,6 +25,9 @@ use crate::PROMISED_STALENESS;
 pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
 /// The load up to which new views enter. Epochs may then still become a quarter dearer.
 const MAX_LOAD: f64 = 0.8;
+/// A view must leave as much below [`MAX_LOAD`] as it takes, up to this share of the time. One that doesn't fit is tried again and
+/// again, so the last to enter is measured at the machine's quickest moment.
+const MAX_MARGIN: f64 = 0.1;
 /// The occupancy up to which new views enter, however idle the cores are. Epochs don't overlap, so waits fill the time too.
 const MAX_OCCUPANCY: f64 = 0.9;
 /// The part of the reserve that a view may take all the same, as nothing is gained by keeping out one so cheap.
@@ -133,7 +136,9 @@ impl Load {
     /// The share of the time that one more view may take.
     pub(crate) fn room(&self) -> f64 {
         let negligible = (1.0 - self.steady_occupancy) * NEGLIGIBLE_SHARE;
-        self.reserve().max(negligible).max((OVERDRAFT - self.overdrawn) * OVERDRAFT_PART)
+        let cores = MAX_LOAD - self.steady_load;
+        let with_margin = self.reserve().min(cores - (cores / 2.0).min(MAX_MARGIN));
+        with_margin.max(negligible).max((OVERDRAFT - self.overdrawn) * OVERDRAFT_PART)
     }
 
     /// Counts a view that has been admitted with this `share` of the time, until the next data epoch measures it.
@@ -250,6 +255,15 @@ mod tests {
             };
             assert!((15..=20).contains(&(0..100).take_while(fits).count()));
             run(&mut load, 1000);
+        }
+    }
+
+    #[test]
+    fn a_costly_view_leaves_a_margin_and_cheap_ones_fill_that() {
+        for (milliseconds, room) in [(200, 0.6), (1200, 0.1), (1400, 0.05), (1560, 0.01)] {
+            let mut load = Load::default();
+            run(&mut load, milliseconds);
+            assert!((load.room() - room).abs() < 0.001, "{} at {milliseconds} ms", load.room());
         }
     }
 

@@ -112,9 +112,9 @@ fn run(story: &mut Story, seconds: u64, most: usize) -> &mut Story {
 #[test]
 fn of_forty_views_only_the_oldest_that_fit_are_ever_readable_and_the_rest_are_refused() {
     let mut story = forty(70);
-    assert_eq!(readable(run(&mut story, 65, 21)), Vec::from_iter((0..21).map(|view| format!("v{view}"))));
+    assert_eq!(readable(run(&mut story, 65, 20)), Vec::from_iter((0..20).map(|view| format!("v{view}"))));
     let failures = Vec::from_iter(story.catalog.iter().filter_map(|(_, it)| it.failure()));
-    assert_eq!(failures.len(), 19);
+    assert_eq!(failures.len(), 20);
     assert!(failures[0].contains("no room for it"), "{}", failures[0]);
 }
 
