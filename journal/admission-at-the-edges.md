@@ -62,9 +62,10 @@ That test still failed in one of seven runs. We blamed flushes and merges, but t
 | --- | --- |
 | A limit of 0.7 for all views | Not built. It would also refuse cheap views, which overshoot by little. |
 | Judge by the highest load of the last minute | Not built. After any overload or failover, ordinary views would wait for that minute. |
-| **A view must leave as much room as it takes, up to 0.1.** A short trial's cost counts up to one and a half times | Built. Cheap views still enter up to 0.8, and a single view of over 0.7 is refused. |
+| The next rule, with a margin of up to 0.1 or 0.08 | Dropped. On the virtual clock, a view of 0.2 beside a load of 0.5 was late or kept out. |
+| **A view must leave as much room as it takes, up to 0.05.** A short trial's cost counts up to one and a half times | Built. Cheap views still enter up to 0.8, and a single view of over 0.75 is refused. |
 
-Late in the minute, the load was then 0.75 to 0.79 on average, where it had been 0.82 to 0.90 (four runs each, two at a time on four cores of a busy host). Seven or eight views entered.
+With a margin of up to 0.1, the load late in the minute was 0.75 to 0.79 on average, where it had been 0.82 to 0.90 (four runs each, two at a time on four cores of a busy host). Seven or eight views entered.
 The longest of those epochs took 1.9 s, and 2.2 before. The two rules were not measured apart.
 
 ## One cold epoch on 24 machines

@@ -27,7 +27,7 @@ pub(crate) const MAX_PERIOD: Duration = Duration::from_secs(2);
 const MAX_LOAD: f64 = 0.8;
 /// A view must leave as much below [`MAX_LOAD`] as it takes, up to this share of the time. One that doesn't fit is tried again and
 /// again, so the last to enter is measured at the machine's quickest moment.
-const MAX_MARGIN: f64 = 0.1;
+const MAX_MARGIN: f64 = 0.05;
 /// The occupancy up to which new views enter, however idle the cores are. Epochs don't overlap, so waits fill the time too.
 const MAX_OCCUPANCY: f64 = 0.9;
 /// The part of the reserve that a view may take all the same, as nothing is gained by keeping out one so cheap.
@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_costly_view_leaves_a_margin_and_cheap_ones_fill_that() {
-        for (milliseconds, room) in [(200, 0.6), (1200, 0.1), (1400, 0.05), (1560, 0.01)] {
+        for (milliseconds, room) in [(200, 0.65), (1200, 0.15), (1400, 0.05), (1560, 0.01)] {
             let mut load = Load::default();
             run(&mut load, milliseconds);
             assert!((load.room() - room).abs() < 0.001, "{} at {milliseconds} ms", load.room());
