@@ -33,6 +33,7 @@ A bulk load whose client offers under four times the cluster's capacity looks li
 
 The simulation then had a view refused for an outage of the store, which had held the streams back for 30 s. The leader knew of an outage only from the second commit after it.
 So no view is refused for overload while a commit is stuck, nor between an unusually late commit and the next.
+One gap is left, which a scenario showed: a full epoch that ends after the stuck commits are published, and before the first commit after them, can still have a view refused.
 
 ## An owner's limit
 
