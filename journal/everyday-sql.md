@@ -46,6 +46,19 @@ The alternatives were rejected by argument, and not measured.
 One changed row cost at most 5 ms of processor time more than with no view, which is within the noise. The first run's updates left most
 views' columns as they were, so only the second counts for that. The one-off read of `bit_or` with many groups is the outlier, and has not been profiled.
 
+## What a second look found
+
+Some 400 statements were compared with PostgreSQL and with the last release.
+
+- A user's own `arg_max(a, b)` silently became the aggregate. A user's function now comes before those that PostgreSQL 15 lacks.
+- By an output's name, `QUALIFY` could put an aggregate into an aggregate, which panicked, or draw a second `random()`. Both are refused.
+  It was also missed after `timestamp with time zone`, and mistaken for the alias in `jsonb_to_record(j) qualify (a int)`, which broke a stored view.
+- `REPEATABLE ($1)` ignored its seed. `FETCH FIRST (expression)`, with the parentheses that query builders add, was a syntax error.
+- `upper` of a column of type `name` still lost its collation: the conversion to text only relabels a column.
+- `SHOW FAILING ROWS` failed on a correlated subquery, whose copy of the outer rows has the same column ids; and it showed no row and no error if a view beneath had failed.
+- The new templates were counted as a revision, so an upgrade made every view with `to_char(at, 'YYYY-MM')` unreadable for its backfill. Yet of 4,800 random
+  calls that the last release took, none gave another result or message. Only NaN, long floats and computed templates differ, so an upgrade now picks views by their SQL.
+
 ## What is not built
 
 **`infinity` in dates and timestamps.** The greatest integer would store, compare and sort correctly. But `a - b` and `extract` of timestamps

@@ -95,6 +95,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
+- [A dump could not restore a materialized view that ends in `unnest`](with-no-data-after-unnest.md)
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
 - [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
 - [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)

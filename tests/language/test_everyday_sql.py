@@ -15,6 +15,7 @@ from fuzz.schema import Column
 from harness import outcome, patiently, refused
 from harness.dumps import dump, restore
 from harness.oracle import Oracle
+from harness.releases import release_of_format_31
 from views import test_fuzz
 
 EVENTS = """CREATE TABLE events (id int PRIMARY KEY, usr int, kind int, tick int, note text, lat float8, lon float8)"""
@@ -74,6 +75,9 @@ def test_what_postgresql_lacks_gives_duckdbs_rows(cluster):
         """SELECT usr, count(*) FROM events GROUP BY usr HAVING count(*) > 1
             QUALIFY dense_rank() OVER (ORDER BY count(*) DESC) < 3""",
         "SELECT DISTINCT kind FROM events e QUALIFY NOT e.tick < max(tick) OVER (PARTITION BY usr) ORDER BY 1 LIMIT 4",
+        "SELECT id, rank() OVER (ORDER BY tick) AS place FROM events QUALIFY (place, usr) = (1, 0) OR id = 3",
+        """SELECT id, rank() OVER (ORDER BY tick) AS place FROM events
+            WHERE now() > '2020-01-01'::timestamp with time zone QUALIFY -place > -9""",
         "SELECT id FROM events QUALIFY (lag(tick) OVER (PARTITION BY usr ORDER BY id) IN (SELECT kind FROM events))",
         """SELECT usr, arg_max(note, id), arg_min(kind, id), max_by(lat, -id), min_by(id, note || ':' || id)
             FROM events GROUP BY 1""",
@@ -93,6 +97,8 @@ def test_ties_and_bits_give_postgresqls_rows(cluster, postgres):
     queries = [
         VIEWS["leaders"],
         "SELECT tick FROM events ORDER BY tick DESC OFFSET 30 FETCH NEXT 2 ROWS WITH TIES",
+        "SELECT id FROM events ORDER BY tick FETCH FIRST (10::int * (1 + 2)) ROWS WITH TIES",
+        "SELECT id FROM events ORDER BY id OFFSET 1 ROWS FETCH NEXT (2) ROWS ONLY",
         "SELECT usr, count(*) FROM events GROUP BY 1 ORDER BY 2 DESC FETCH FIRST ROW WITH TIES",
         "SELECT kind FROM events UNION ALL SELECT usr FROM events ORDER BY 1 NULLS FIRST FETCH FIRST 40 ROWS WITH TIES",
         """SELECT a.id, b.id FROM events a, LATERAL
@@ -138,6 +144,45 @@ def test_qualify_is_planned_as_its_subquery_is(cluster):
         cluster.sql("SELECT id FROM events QUALIFY id = 1")
 
 
+def test_qualify_reads_no_column_before_it_is_computed(cluster):
+    cluster.sql(EVENTS, FILL)
+    for sqlstate, query in [
+        ("42803", "sum(id) AS x FROM events GROUP BY usr QUALIFY rank() OVER (ORDER BY sum(x)) = 1"),
+        ("42803", "usr + 1 AS x FROM events GROUP BY 1 QUALIFY rank() OVER (ORDER BY sum(x)) = 1"),
+        ("42803", "rank() OVER (ORDER BY usr) AS x FROM events GROUP BY usr QUALIFY max(x) = 1"),
+        ("42P20", "rank() OVER (ORDER BY usr) AS x FROM events QUALIFY rank() OVER (ORDER BY x) = 1"),
+        ("42P20", "unnest(ARRAY[id]) AS x FROM events QUALIFY rank() OVER (ORDER BY x) = 1"),
+        ("0A000", "random() AS x FROM events QUALIFY x < 0.5 AND count(*) OVER () > 0"),
+    ]:
+        with refused(sqlstate):
+            cluster.sql(f"SELECT {query}")
+
+
+def test_a_users_function_comes_before_one_that_postgresql_lacks(oracle):
+    oracle.run(
+        EVENTS,
+        FILL,
+        "CREATE FUNCTION arg_max(a int, b int) RETURNS int LANGUAGE sql IMMUTABLE RETURN greatest(a, b)",
+        "CREATE FUNCTION bit_or(a int, b int) RETURNS int LANGUAGE sql IMMUTABLE RETURN a | b",
+        "CREATE FUNCTION json_value(a jsonb, b text) RETURNS text LANGUAGE sql IMMUTABLE RETURN a ->> b",
+    )
+    oracle.same_as_read_and_view("""SELECT arg_max(id, 5), bit_or(id, 2), json_value('{"a": 1}', 'a') FROM events""")
+    oracle.same_as_read_and_view("SELECT bit_or(id) FROM events")
+    assert oracle.cluster.value("SELECT pg_catalog.arg_max(id, -id) FROM events") == 1
+
+
+def test_with_no_data_may_follow_unnest(oracle):
+    """`pg_dump` ends every materialized view so."""
+    oracle.run(
+        "CREATE TABLE t (tags int[])",
+        "CREATE TABLE copy AS SELECT tag FROM t, unnest(tags) tag WITH NO DATA",
+        "CREATE MATERIALIZED VIEW v AS SELECT tag FROM t, unnest(tags) tag WITH NO DATA",
+        "INSERT INTO t VALUES ('{1, 2}')",
+    )
+    assert oracle.cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+    assert oracle.cluster.value("SELECT sum(tag) FROM v") == 3
+
+
 def test_qualify_is_still_a_name(oracle):
     oracle.run("CREATE TABLE qualify (qualify int, b text)", "INSERT INTO qualify VALUES (1, 'a')")
     oracle.run(
@@ -145,6 +190,8 @@ def test_qualify_is_still_a_name(oracle):
         "SELECT * FROM qualify qualify (a, b) LEFT JOIN qualify q ON qualify BETWEEN qualify AND 2",
         """SELECT qualify.qualify FROM (SELECT 1 qualify) qualify
             JOIN qualify AS q USING (qualify) GROUP BY qualify.qualify""",
+        """SELECT * FROM jsonb_to_record('{"a": 1}') qualify (a int, b text)""",
+        "SELECT 1 FROM qualify WHERE 0 BETWEEN qualify - 1 AND qualify ORDER BY qualify - 1",
         "SELECT sum(qualify) OVER qualify FROM qualify WINDOW qualify AS (ORDER BY qualify)",
         "SELECT CASE qualify WHEN qualify THEN qualify END FROM qualify WHERE CASE qualify WHEN 1 THEN true END",
     )
@@ -274,6 +321,39 @@ def test_the_rows_on_which_a_view_fails_are_listed(cluster):
     assert cluster.sql("SHOW FAILING ROWS FROM rates") == [] and cluster.sql("SELECT * FROM rates") == [(1, 50)]
 
 
+def test_failing_rows_are_sought_in_subqueries_and_in_views_beneath(cluster):
+    cluster.sql(
+        "CREATE TABLE trips (id int PRIMARY KEY, truck int); CREATE TABLE trucks (id int, plate int)",
+        "INSERT INTO trips VALUES (1, 1), (2, 2); INSERT INTO trucks VALUES (1, 10), (2, 20), (2, 21)",
+        "CREATE MATERIALIZED VIEW plates AS SELECT id, (SELECT plate FROM trucks WHERE trucks.id = truck) FROM trips",
+        "CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM plates",
+    )
+    [failing] = cluster.sql("SHOW FAILING ROWS FROM plates")
+    assert (failing.sqlstate, failing.row["trips.id"]) == ("21000", 2)
+    with refused("21000", '"plates"'):
+        cluster.sql("SHOW FAILING ROWS FROM above")
+    cluster.sql("DELETE FROM trucks WHERE plate = 21")
+    assert cluster.sql("SHOW FAILING ROWS FROM above") == []
+
+
+def test_an_upgrade_builds_only_the_views_again_whose_templates_may_give_other_results(launch):
+    with release_of_format_31():
+        cluster = launch(workers=1)
+    cluster.sql(
+        "CREATE TABLE t (at date, n numeric, template text); INSERT INTO t VALUES ('2026-01-02', 'NaN', 'CC')",
+        "CREATE MATERIALIZED VIEW months AS SELECT to_char(at, 'YYYY-MM') FROM t",
+        "CREATE MATERIALIZED VIEW numbers AS SELECT to_char(n, '999') FROM t",
+        "CREATE MATERIALIZED VIEW computed AS SELECT to_char(at, template) FROM t",
+    )
+    cluster.set_rate(0, "months")
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    cluster.await_ready("numbers", "computed")
+    values = [cluster.value(f"SELECT * FROM {view}") for view in ("months", "numbers", "computed")]
+    assert values == ["2026-01", " NaN", "21"]
+
+
 NUMBERS = "0 1 -1 0.5 -0.05 12 113 1234.5678 -1234.5 99.995 485 3999.5 1e7 -0.001 123456789.125 NaN Infinity"
 NUMBER_PATTERNS = '9 9 0 , . D G S MI PL SG PR L B FM TH th V RN EEEE x "9" $'
 TIME_PATTERNS = """YYYY YYY YY Y Y,YYY IYYY IYY IY I BC ad A.D. b.c. CC Q MM Mon MONTH month RM rm WW IW W DDD IDDD
@@ -368,6 +448,11 @@ def test_a_sample_has_its_share_of_the_rows(cluster):
         for it in (1, 1, 2)
     ]
     assert samples[0] == samples[1] != samples[2]
+    with cluster.connect() as connection:
+        seeded = connection.execute(
+            "SELECT id FROM events TABLESAMPLE BERNOULLI (%s) REPEATABLE (%s) ORDER BY 1", [50, 2]
+        )
+        assert seeded.fetchall() == samples[2]
     cluster.sql("UPDATE t SET n = 2", "DELETE FROM t")
     assert cluster.value("SELECT * FROM v") == 0
 

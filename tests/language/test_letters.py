@@ -171,6 +171,12 @@ def test_every_function_of_text_passes_on_its_arguments_collations(oracle):
     assert compared > 300 and not differences, "\n".join(map(str, differences))
 
 
+def test_a_column_of_names_is_in_c(oracle):
+    oracle.run("CREATE TABLE t (n name, w text)", "INSERT INTO t VALUES ('é', 'É')")
+    oracle.same_as_read_and_view("SELECT upper(n), initcap(n), w ILIKE n, n ~* w FROM t")
+    oracle.same_as_read_and_view("SELECT upper(n), upper(m) FROM (SELECT n, w::name FROM t GROUP BY 1, 2) s (n, m)")
+
+
 def test_columns_in_two_collations_meet_only_where_postgresql_lets_them(oracle):
     fill_collated(oracle.run)
     for statement in [

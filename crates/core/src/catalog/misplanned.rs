@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Catalog, Noun, Relation, Sql, View};
+use super::{Catalog, Noun, Relation, Sql, View, template_calls};
 use crate::expr::Expr;
 use crate::plan::Plan;
 use crate::source::UpstreamTypes;
@@ -31,7 +31,7 @@ pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> 
                 || it.orders_text_in_a_function()
         })
         || (format < 31 && suspect().knows_only_ascii_letters())
-        || (format < 32 && suspect().may_have_lost_a_collation())
+        || (format < 32 && (suspect().may_have_lost_a_collation() || suspect().calls_a_changed_template()))
 }
 
 /// A view, with all that its query names, however indirectly.
@@ -121,8 +121,7 @@ impl<'a> Suspect<'a> {
     fn knows_only_ascii_letters(&self) -> bool {
         const FUNCTIONS: [&str; 4] = ["Strings.Lower", "Strings.Upper", "Strings.Initcap", "Patterns."];
         let is_called = |part: &String| FUNCTIONS.iter().any(|it| part.starts_with(&format!("function {it}")));
-        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
-        let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));
+        let text = self.inlined_text();
         let has_other_letters = !text.is_ascii() || ["\\", "chr"].iter().any(|it| text.contains(it));
         self.view.physical.iter().flat_map(|plan| &plan.parts).any(is_called)
             || (has_other_letters || self.view.physical.is_none()) && CASED_SPELLINGS.iter().any(|it| text.contains(it))
@@ -130,12 +129,22 @@ impl<'a> Suspect<'a> {
 
     /// Some functions, such as `nullif`, didn't pass an argument's collation on to one that goes by letters' case or class.
     fn may_have_lost_a_collation(&self) -> bool {
-        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
-        let text = String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()));
+        let text = self.inlined_text();
         let mut columns = self.named.iter().flat_map(|it| &it.columns);
         let has_collation = ["collate", "::name", " as name)"].iter().any(|it| text.contains(it))
             || columns.any(|it| it.collation.is_some() || it.sql_type == "name");
         has_collation && CASED_SPELLINGS.iter().any(|it| text.contains(it))
+    }
+
+    fn calls_a_changed_template(&self) -> bool {
+        (self.may_use("function Templates.Read") || self.may_use("function Templates.Write"))
+            && template_calls::may_have_changed(&self.inlined_text())
+    }
+
+    /// Its SQL and that of the plain views and functions in it, in lower case.
+    fn inlined_text(&self) -> String {
+        let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
+        String::from_iter(inlined.chain([&self.view.sql]).map(|sql| sql.text.to_ascii_lowercase()))
     }
 
     fn followed(&self) -> impl Iterator<Item = &UpstreamTypes> {

@@ -13,6 +13,7 @@ pub mod name;
 mod physical;
 mod relation;
 mod shadow;
+mod template_calls;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};

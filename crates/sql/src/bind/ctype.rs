@@ -108,6 +108,11 @@ impl Ctypes {
         })
     }
 
+    /// Notes the collation of a column, unless it is known.
+    pub fn remember(&mut self, var: Var, derivation: Derivation) {
+        self.columns.entry(var.id).or_insert(derivation);
+    }
+
     /// Notes that a column is computed from `operand`, perhaps among others.
     pub fn derive(&mut self, var: Var, operand: &Scalar) {
         if let Some(own) = self.of(operand, &[]) {

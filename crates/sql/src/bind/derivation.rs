@@ -111,6 +111,12 @@ impl Binder<'_> {
             Value::Typed(_) => return,
             _ => None,
         };
+        // A conversion to text would keep only the column's id, and lose the type that its collation is known by.
+        if let (Value::Typed(name), Some(derivation), Some(Type::Name)) = (value, derivation, value.ty())
+            && let Some(column) = name.as_var()
+        {
+            self.in_c.ctypes.remember(column, derivation);
+        }
         self.in_c.ctypes.operands.push(Operand { address: address(expr), derivation });
     }
 

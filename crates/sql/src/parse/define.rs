@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use arrow::array::AsArray;
 use datafusion::sql::sqlparser::ast::{
-    ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, TableConstraint,
+    ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, Query, TableConstraint,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -54,7 +54,7 @@ impl Reader<'_> {
         {
             let columns = self.column_list()?;
             self.with(|parser| parser.expect_keyword(Keyword::AS))?;
-            let query = self.with(Parser::parse_query)?;
+            let query = self.defining_query()?;
             let has_data = self.eat("with data") || !self.eat("with no data");
             return Ok(Syntax::CreateTableAs { name, if_not_exists, columns, query, has_data });
         } else if self.parser.peek_token_ref().token != Token::LParen && self.word(0).as_deref() != Some("with") {
@@ -194,7 +194,7 @@ impl Reader<'_> {
             return Err(self.unexpected());
         }
         let first = self.parser.index();
-        let (query, at) = (self.with(Parser::parse_query)?, self.bytes_from(first));
+        let (query, at) = (self.defining_query()?, self.bytes_from(first));
         // `pg_dump` writes this, and leaves the rows to a `REFRESH`. Here a view needs none.
         if !(noun == Noun::MaterializedView && self.eat("with no data")) {
             self.with_data()?;
@@ -249,6 +249,17 @@ impl Reader<'_> {
     pub(super) fn refresh(&mut self) -> Result<Syntax> {
         let name = self.name()?;
         self.with_data().map(|()| Syntax::Refresh(name))
+    }
+
+    /// A query that a `WITH` may follow. After `FROM unnest(...)` the parser takes that word, as it hopes for `WITH OFFSET`.
+    fn defining_query(&mut self) -> Result<Box<Query>> {
+        let query = self.with(Parser::parse_query)?;
+        if self.parser.get_current_token().token.to_string().eq_ignore_ascii_case("with")
+            && matches!(self.word(0).as_deref(), Some("no" | "data"))
+        {
+            self.parser.prev_token();
+        }
+        Ok(query)
     }
 
     /// Takes the one `WITH` clause that is honoured after a view.

@@ -7,6 +7,9 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Wor
 /// Stands before an expression that must not be read as a query. The dialect skips it, and no text has such a token.
 pub static EXPRESSION_MARK: Token = Token::Word(Word { value: String::new(), quote_style: None, keyword: NoKeyword });
 
+/// The count of a `FETCH FIRST` whose own count has become the query's `LIMIT`. No text has such a placeholder.
+pub const COUNT_IN_LIMIT: &str = "the limit";
+
 /// The names by which a window's `ORDER BY` ends in its frame's `EXCLUDE`.
 pub const EXCLUSIONS: [&str; 4] = ["exclude no others", "exclude current row", "exclude group", "exclude ties"];
 
@@ -24,6 +27,8 @@ enum Parenthesis {
     Substring(Option<usize>),
     /// That of `trim(LEADING` or its kin, with the index of the word `trim`.
     Trim(usize),
+    /// That of the count in `FETCH FIRST (count)`, which has become a `LIMIT`.
+    Count,
     /// That of `GROUPING SETS`, within which `()` becomes `rollup()`.
     Sets,
     /// The second of `IN ((`, with its index.
@@ -173,6 +178,12 @@ impl Adapter {
             // It doesn't know these two kinds of row locks, which are to be refused like the others.
             (Word(word), [_, _, FOR]) if word.keyword == NO && keyword(next) == KEY => return,
             (Word(word), [_, _, FOR]) if word.keyword == KEY && matches!(keyword(next), UPDATE | SHARE) => return,
+            // It takes only a literal or a parameter as this count.
+            (LParen, [_, FETCH, FIRST | NEXT]) => {
+                self.tokens.pop();
+                self.tokens[count - 2].token = Token::make_keyword("LIMIT");
+                self.open.push(Parenthesis::Count);
+            }
             // It takes the `FOR` of `substring` only after the `FROM`.
             (LParen, [.., SUBSTRING]) => self.open.push(Parenthesis::Substring(None)),
             (Word(word), _)
@@ -217,6 +228,10 @@ impl Adapter {
             }
             (RParen | RBracket, _) => match self.open.pop() {
                 Some(Parenthesis::Ending(tokens)) => self.tokens.extend(tokens),
+                Some(Parenthesis::Count) => {
+                    self.tokens.extend([RParen, Token::make_keyword("FETCH")].map(here));
+                    token = Placeholder(COUNT_IN_LIMIT.into());
+                }
                 // It would take a subquery at the start of a list for all that follows `IN`.
                 Some(Parenthesis::FirstAfterIn(at))
                     if *next != RParen

@@ -37,7 +37,7 @@ use seamline_core::{Error, Result, SqlState};
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
 pub use self::function::{FUNCTION_QUERY, FunctionBody, NewFunction, RETURN};
-pub use self::grammar::EXCLUSIONS;
+pub use self::grammar::{COUNT_IN_LIMIT, EXCLUSIONS};
 pub use self::other_dialects::refusal_of_function;
 pub use self::print::{Edits, print};
 pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation, quote_string};

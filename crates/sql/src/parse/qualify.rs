@@ -22,7 +22,7 @@ pub fn mark_clauses(tokens: &mut [TokenWithSpan]) {
                 if *level == FROM
                     && word.quote_style.is_none()
                     && word.value.eq_ignore_ascii_case("qualify")
-                    && ends_clause([&tokens[at - 2].token, &tokens[at - 1].token])
+                    && ends_clause(&tokens[..at])
                     && starts_expression(&tokens[at + 1..]) =>
             {
                 tokens[at].token = Token::make_keyword("QUALIFY");
@@ -32,12 +32,15 @@ pub fn mark_clauses(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-fn ends_clause(last: [&Token; 2]) -> bool {
+/// These tokens have at least a `SELECT` and a `FROM`.
+fn ends_clause(tokens: &[TokenWithSpan]) -> bool {
+    let last = [2, 1].map(|back| &tokens[tokens.len() - back].token);
     let takes_a_name = matches!(
         keyword(last[1]),
         AS | BETWEEN | ESCAPE | ILIKE | JOIN | LATERAL | LIKE | LIMIT | OFFSET | OVER | RETURNING | TO | WINDOW
     );
-    let takes_a_zone = last.map(keyword) == [TIME, ZONE];
+    let takes_a_zone =
+        tokens.last_chunk().is_some_and(|it: &[_; 3]| it.each_ref().map(|it| keyword(&it.token)) == [AT, TIME, ZONE]);
     ends_operand(last) && (*last[0] == Token::Period || !takes_a_name && !takes_a_zone)
 }
 
@@ -45,8 +48,8 @@ fn ends_clause(last: [&Token; 2]) -> bool {
 fn starts_expression(tokens: &[TokenWithSpan]) -> bool {
     let mut tokens = tokens.iter().map(|it| &it.token);
     match tokens.next() {
-        // An alias's columns.
-        Some(Token::LParen) => tokens.skip(1).step_by(2).find(|it| **it != Token::Comma) != Some(&Token::RParen),
+        Some(Token::LParen) => !lists_columns(tokens),
+        Some(Token::Minus) => true,
         Some(Token::Word(word)) => match word.keyword {
             LEFT | RIGHT => tokens.next() == Some(&Token::LParen),
             CROSS | FULL | GLOBAL | INNER | JOIN | NATURAL | ON | TABLESAMPLE | USING | WITH => false,
@@ -57,6 +60,26 @@ fn starts_expression(tokens: &[TokenWithSpan]) -> bool {
             _ => !(word.value.eq_ignore_ascii_case("qualify") && starts_with_word(tokens.next())),
         },
         next => matches!(next, Some(Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_))),
+    }
+}
+
+/// Whether the tokens after a parenthesis are an alias's columns: `a, b)` with no operator after it, or `a int`.
+fn lists_columns<'a>(mut tokens: impl Iterator<Item = &'a Token>) -> bool {
+    loop {
+        let Some(Token::Word(name)) = tokens.next() else { return false };
+        match tokens.next() {
+            Some(Token::Comma) => {}
+            Some(Token::RParen) => {
+                use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
+                return !matches!(tokens.next(), Some(Eq | Neq | Lt | LtEq | Gt | GtEq));
+            }
+            Some(Token::Word(ty)) => {
+                return !matches!(name.keyword, CASE | NOT | SELECT | WITH)
+                    && !matches!(ty.keyword, AND | AT | BETWEEN | COLLATE | ILIKE | IN | IS | LIKE)
+                    && !matches!(ty.keyword, NOT | NOTNULL | OPERATOR | OR | SIMILAR);
+            }
+            _ => return false,
+        }
     }
 }
 

@@ -116,7 +116,12 @@ impl Rel {
                 for origin in &mut origins {
                     match columns.iter().find(|column| column.1.as_var() == Some(origin.var)) {
                         Some(copy) => origin.var = copy.0,
-                        None => columns.extend(keep([origin.var])),
+                        // Under a new id, as the other side of a join may have a copy of these rows, with the same ids.
+                        None => {
+                            let copy = ids.define(origin.var);
+                            origin.var = copy.0;
+                            columns.push(copy);
+                        }
                     }
                 }
                 origins

@@ -119,7 +119,7 @@ impl Query {
         relations(self.scanned())
     }
 
-    fn scanned(&self) -> Vec<&Source> {
+    pub(crate) fn scanned(&self) -> Vec<&Source> {
         let (mut found, mut open) = (Vec::new(), vec![&self.rel]);
         while let Some(rel) = open.pop() {
             if let Rel::Scan(source, _) = rel {

@@ -31,6 +31,10 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     current_schema current_schemas current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
+/// The built-in functions that a user's comes before. In PostgreSQL 15 such a call can mean only the user's.
+const YIELDING: &str =
+    "arg_max arg_min bit_and bit_or bit_xor earth_distance json_value max_by min_by pg_input_is_valid";
+
 /// PostgreSQL's documented functions that we lack, and the beginnings of whole families of them.
 const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d atand atanh bit_count bound_box broadcast \
     center cosd cosh cot cotd current_* currval database_to_xml* daterange diagonal diameter enum_* \
@@ -44,13 +48,26 @@ const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d at
 
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
-        let (name, at) = self.function_name(&function.name)?;
+        let (mut name, at) = self.function_name(&function.name)?;
+        if self.yields_to_users(&name, function)? {
+            name.insert_str(0, "public.");
+        }
         let value =
             self.call(name.clone(), function).map_err(|error| self.at(at, with_advice(&name, function, error)))?;
         Ok(match value.as_volatile_call() {
             Some(_) => self.volatile_calls.entry(at).or_insert(value).clone(),
             None => value,
         })
+    }
+
+    /// Whether a call with one of the [`YIELDING`] names has as many arguments as a user's function of that name takes.
+    fn yields_to_users(&self, name: &str, call: &ast::Function) -> Result<bool> {
+        let FunctionArguments::List(list) = &call.args else { return Ok(false) };
+        if self.is_stored || call.over.is_some() || YIELDING.split(' ').all(|it| it != name) {
+            return Ok(false);
+        }
+        let left_out = self.find_function(&call.name)?.and_then(|(_, it)| it.columns.get(list.args.len()..));
+        Ok(left_out.is_some_and(|rest| rest.iter().all(|it| it.default.is_some())))
     }
 
     /// A function's name, with its schema unless a built-in one may be meant; and where it is written.

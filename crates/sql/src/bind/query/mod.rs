@@ -20,7 +20,7 @@ use seamline_core::{Result, SqlState};
 use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
 use crate::error::{DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, TOO_MANY_COLUMNS, refuse, unsupported};
-use crate::parse::fold;
+use crate::parse::{COUNT_IN_LIMIT, fold};
 use crate::rel::{Aggregate, Fence, Rel, Sort, Window, keep};
 use crate::scalar::{Comparison, Fold, Scalar, Var};
 use crate::value::Type;
@@ -59,7 +59,8 @@ impl<'a> Clauses<'a> {
             with_ties |= query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
             add(&mut with, query.with.as_ref(), "WITH")?;
             add(&mut order, query.order_by.as_ref(), "ORDER BY")?;
-            add(&mut limit, query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref()), "LIMIT")?;
+            let fetched = query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref());
+            add(&mut limit, fetched.filter(|count| count.is_none_or(|it| it.to_string() != COUNT_IN_LIMIT)), "LIMIT")?;
             match &query.limit_clause {
                 None => {}
                 Some(LimitClause::LimitOffset { limit: count, offset: skipped, limit_by }) if limit_by.is_empty() => {

@@ -3,7 +3,7 @@
 //! A one-off read draws anew each time. With `REPEATABLE`, and in a view, a row's fate is a hash of the seed and its key, so a
 //! change to a row finds it as its insertion did. Without a key, all its values and its number among equal rows stand for one.
 
-use datafusion::sql::sqlparser::ast::{ObjectName, TableSample, TableSampleKind, TableSampleMethod};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, TableSample, TableSampleKind, TableSampleMethod};
 use seamline_core::catalog::Kind;
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
@@ -15,12 +15,13 @@ use crate::rel::Window;
 use crate::scalar::{Bytes, Comparison, Function, Scalar, Strings};
 use crate::value::Type;
 
+const INVALID_SEED: SqlState = SqlState::new("2202G");
 const INVALID_SAMPLE_SIZE: SqlState = SqlState::new("2202H");
 
 impl Binder<'_> {
     pub(super) fn sampled(&mut self, name: &ObjectName, has_alias: bool, sample: &TableSampleKind) -> Result<Table> {
         let (TableSampleKind::BeforeTableAlias(sample) | TableSampleKind::AfterTableAlias(sample)) = sample;
-        let share = self.share_of(sample)?;
+        let (share, seed) = (self.share_of(sample)?, self.seed_of(sample)?);
         let (_, own_name, _) = self.qualified(name)?;
         let is_cte = name.0.len() == 1 && self.ctes.iter().any(|cte| cte.name == own_name);
         let found = if self.is_stored { self.stored_relation(name)? } else { self.existing(name).ok() };
@@ -47,8 +48,7 @@ impl Binder<'_> {
             identity.push(copy.into());
         }
         let text = |text: &str| Scalar::literal(Type::Text, text);
-        let seed = sample.seed.as_ref().and_then(|seed| seed.value.to_string().parse::<f64>().ok());
-        let parts = [text(","), text(&seed.unwrap_or_default().to_string())].into_iter();
+        let parts = [text(","), text(&seed.to_string())].into_iter();
         let parts = parts.chain(identity.into_iter().map(|value| value.cast(Type::Text).or_else(text(""))));
         let joined = Scalar::call(Function::Strings(Strings::Join), parts.collect(), Type::Text);
         let bytes = Scalar::call(Function::Bytes(Bytes::OfText), vec![joined, text("UTF8")], Type::Bytea);
@@ -64,14 +64,24 @@ impl Binder<'_> {
         else {
             return Err(unsupported("TABLESAMPLE, other than as BERNOULLI (percent) or SYSTEM (percent),"));
         };
-        let percent = self.scoped(Clause::Row("TABLESAMPLE"), |binder| {
-            let percent = binder.expr(&size.value)?;
-            binder
-                .assign(percent, Type::Double, |ty| format!("argument of TABLESAMPLE must be type real, not type {ty}"))
-        })?;
-        let percent = percent.as_literal().ok_or_else(|| unsupported("TABLESAMPLE of a size that is no constant"))?;
-        let percent = percent.and_then(|it| it.parse().ok()).or(self.describing.then_some(0.0));
         let invalid = || INVALID_SAMPLE_SIZE.error("sample percentage must be between 0 and 100");
-        percent.filter(|it| (0.0..=100.0).contains(it)).map(|it: f64| it / 100.0).ok_or_else(invalid)
+        let percent = self.sample_argument(&size.value, "TABLESAMPLE")?;
+        percent.filter(|it| (0.0..=100.0).contains(it)).map(|it| it / 100.0).ok_or_else(invalid)
+    }
+
+    /// The seed after `REPEATABLE`, or 0.
+    fn seed_of(&mut self, sample: &TableSample) -> Result<f64> {
+        let Some(seed) = &sample.seed else { return Ok(0.0) };
+        let seed = self.sample_argument(&Expr::Value(seed.value.clone()), "REPEATABLE")?;
+        seed.ok_or_else(|| INVALID_SEED.error("TABLESAMPLE REPEATABLE parameter cannot be null"))
+    }
+
+    fn sample_argument(&mut self, written: &Expr, clause: &'static str) -> Result<Option<f64>> {
+        let value = self.scoped(Clause::Row(clause), |binder| {
+            let value = binder.expr(written)?;
+            binder.assign(value, Type::Double, |ty| format!("argument of {clause} must be a number, not type {ty}"))
+        })?;
+        let value = value.as_literal().ok_or_else(|| unsupported(format!("a computed argument of {clause}")))?;
+        Ok(value.and_then(|it| it.parse().ok()).or(self.describing.then_some(0.0)))
     }
 }

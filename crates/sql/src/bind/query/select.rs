@@ -21,7 +21,7 @@ use crate::bind::expr::time::type_name;
 use crate::bind::expr::{negated_literal, trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
 use crate::effect::Effect;
-use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, WINDOWING_ERROR, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, GROUPING_ERROR, INVALID_COLUMN_REFERENCE, WINDOWING_ERROR, refuse, unsupported};
 use crate::parse::{Spelling, fold};
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::Scalar;
@@ -73,7 +73,8 @@ impl Binder<'_> {
             .as_ref()
             .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
         let mut having = having.transpose()?;
-        let mut qualify = select.qualify.as_ref().map(|test| self.qualify(test, &outputs)).transpose()?;
+        let mut qualify =
+            select.qualify.as_ref().map(|test| self.qualify(test, &outputs, series.as_ref())).transpose()?;
         let order = order.iter().map(|item| self.sort_by_output(item, &list, &outputs));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
@@ -120,8 +121,6 @@ impl Binder<'_> {
         let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
         rel = bounded(self.attach(rel, operands)?.windows(windows))?;
         if let Some(test) = qualify {
-            let sets = self.scope().sets.iter().map(|set| set.0.id).chain(series.iter().flat_map(Rel::ids));
-            refuse([(!test.columns().is_disjoint(&sets.collect()), "a set-returning function in QUALIFY")])?;
             rel = self.filter(rel, test)?;
         }
         let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
@@ -149,7 +148,7 @@ impl Binder<'_> {
     }
 
     /// The test of `QUALIFY`. It may name the `outputs`, but an input's column hides one of those.
-    fn qualify(&mut self, test: &Expr, outputs: &Outputs) -> Result<Scalar> {
+    fn qualify(&mut self, test: &Expr, outputs: &Outputs, series: Option<&Rel>) -> Result<Scalar> {
         let names = &mut self.scope().names;
         let inputs = names.len();
         for (name, value) in outputs {
@@ -157,11 +156,35 @@ impl Binder<'_> {
                 names.push(Name::new(None, name.clone(), value.clone().settle()));
             }
         }
+        let listed_subqueries = Vec::from_iter(self.scope().subqueries.iter().flat_map(|it| it.rel.ids()));
+        let listed_aggregates = self.scope().aggregates.len();
         let test = self.condition(test, "QUALIFY")?;
-        self.scope().names.truncate(inputs);
-        if self.scope().windows.is_empty() {
+        let scope = self.scope();
+        scope.names.truncate(inputs);
+        if scope.windows.is_empty() {
             return Err(WINDOWING_ERROR.error("QUALIFY needs a window function, in it or in the select list"));
         }
+
+        // By way of an output's name, a call could read what is computed after it.
+        let reads = |value: &Scalar, ids: &BTreeSet<_>| !value.columns().is_disjoint(ids);
+        let mut later =
+            BTreeSet::from_iter(scope.sets.iter().map(|it| it.0.id).chain(series.iter().flat_map(|it| it.ids())));
+        refuse([(reads(&test, &later), "a set-returning function in QUALIFY")])?;
+        later.extend(scope.windows.iter().map(|it| it.0.id));
+        if scope.windows.iter_mut().flat_map(|it| it.1.operands()).any(|it| reads(it, &later)) {
+            return Err(WINDOWING_ERROR.error("a window function can't read a window function or a set"));
+        }
+        later.extend(scope.aggregates.iter().map(|it| it.0.id).chain(scope.groupings.iter().map(|it| it.0.id)));
+        later.extend(scope.group_keys.iter().filter(|key| key.value.as_var() != Some(key.var)).map(|key| key.var.id));
+        later.extend(listed_subqueries);
+        if scope.aggregates[listed_aggregates..].iter_mut().flat_map(|it| it.1.operands()).any(|it| reads(it, &later)) {
+            return Err(GROUPING_ERROR.error("an aggregate in QUALIFY can't read a column of the select list"));
+        }
+        let mut calls = Vec::new();
+        test.list_volatile_calls(&mut calls);
+        let mut listed = Vec::new();
+        outputs.iter().for_each(|(_, value)| value.clone().settle().list_volatile_calls(&mut listed));
+        refuse([(calls.iter().any(|it| listed.contains(it)), "a random column of the select list in QUALIFY")])?;
         Ok(test)
     }
 

@@ -12,7 +12,7 @@ use crate::bind::expr::Value;
 use crate::bind::{Binder, Clause, bounded};
 use crate::error::INVALID_LIMIT;
 use crate::read::{Field, Query};
-use crate::rel::{FailingRow, Fence, Rel, keep};
+use crate::rel::{FailingRow, Fence, Rel, Source, keep};
 use crate::scalar::{Function, Node, Scalar};
 use crate::value::Type;
 
@@ -40,6 +40,14 @@ impl Binder<'_> {
             if let Some(rows) = operator.failing_rows(&mut self.ids) {
                 branches.push(self.described(rows)?);
             }
+        }
+        // An error of a view beneath is raised by its scan, whether or not an operator above that can fail.
+        for source in
+            query.scanned().into_iter().filter(|it| matches!(it, Source::Relation(_, it) if it.view().is_some()))
+        {
+            let nulls = FIELDS.map(|(_, ty)| self.ids.define(Scalar::null(ty)));
+            branches
+                .push(Rel::Scan(source.clone(), Vec::new()).filter(vec![Scalar::boolean(false)]).project(nulls.into()));
         }
         let columns = Vec::from(FIELDS.map(|(_, ty)| self.ids.var(ty)));
         if branches.is_empty() {
