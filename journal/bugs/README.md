@@ -56,6 +56,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block blamed a recovery when its new view's upstream had been dropped](a-dropped-upstream-blamed-a-recovery.md)
 - [A block missed a revocation on its table's new schema](block-missed-its-tables-new-schema.md)
 - [A block missed a revoked `USAGE`, and `SINCE` reached before an old grant](rights-outlived-their-records.md)
 - [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
