@@ -66,7 +66,7 @@ That test still failed in one of seven runs. We blamed flushes and merges, but t
 | **A view must leave as much room as it takes, up to 0.05.** A short trial's cost counts up to one and a half times | Built. Cheap views still enter up to 0.8, and a single view of over 0.75 is refused. |
 
 With a margin of up to 0.1, the load late in the minute was 0.75 to 0.79 on average, where it had been 0.82 to 0.90 (four runs each, two at a time on four cores of a busy host). Seven or eight views entered.
-The longest of those epochs took 1.9 s, and 2.2 before. The two rules were not measured apart.
+The longest of those epochs took 1.9 s, and 2.2 before. The two rules were not measured apart. With the margin of 0.05, two runs of a debug build, whose views are twice as costly, had loads of 0.75 and 0.77.
 
 ## One cold epoch on 24 machines
 
