@@ -104,17 +104,15 @@ fn a_paced_stream_that_has_never_fitted_has_a_new_view_refused_before_its_usual_
 }
 
 #[test]
-fn no_view_is_refused_for_overload_while_an_outage_holds_the_streams_back() {
+fn no_view_is_refused_for_overload_right_after_the_commit_that_ends_an_outage() {
     let mut story = ten();
     run(story.symptoms(held_back::<10>), 10, 2);
     run(story.resume().create("new", Some(2)), 4, 2);
-    story.stall(UPLOADS).wait(20_000).symptoms(|barrier, report| {
+    story.resume().stall(UPLOADS).wait(20_000).symptoms(|barrier, report| {
         held_back::<30>(barrier, report);
         (report.backlog, report.outpaced_for) = (Duration::ZERO, Duration::from_secs(30));
-        report.memory_used = 2.0;
     });
-    story.wait(10_000).symptoms(|_, report| steady(report)).wait(5000);
-    run(story.resume(), 5, 1);
+    run(story.resume(), 20, 2);
     assert_eq!(new_failure(&story), None);
 }
 
