@@ -78,7 +78,7 @@ and 1.20, 1.28, 1.36 and 1.61 s after. All were exact. That shows no difference,
 
 With release builds, 20 million rows and both clusters on the same four cores, `lane_market` did take longer. Over 36 turns each, its first stage took 231 ms where it had taken 190.
 That stage broadcasts 2 million rows, which all lie in one partition. So the sample of the first change was the whole shipment, and one thread sorted it for 34 to 99 ms before storing began.
-A partition of over 65,536 rows is now no sample, and its shipment is stored as it is.
+A partition of over 65,536 rows is now no sample, and its shipment is stored as it is. Over 12 more turns, the stage then took 133 ms against 156.
 
 The second change did not raise the processor time for a change under 900 standing views, as those keep the cores busy and so keep their period: 24.4 to 24.7 µs, against 24.1 to 29.0.
 With 16 threads on four cores and `--variant diverse` it did shorten the period. Staleness fell from 2.3 to 1.6 s, the bytes written rose by 17%, and no view was refused.
