@@ -1,14 +1,9 @@
 """Everyday views of millions of events, too many to form all pairs or to compute whole partitions."""
 
-import contextlib
-import threading
-from collections import Counter
-
-import psycopg
 import pytest
 
-from harness import in_background
 from harness.loads import USUAL
+from views.test_waits import Database
 
 #: Every view here is ready in a few seconds.
 READY_S = 20
@@ -23,24 +18,15 @@ EVENT = """n, n * 7919 % 1000, n * 13 % 20, n * n % 1000003 % 50000, n * n % 997
     n * n % 999983, CASE WHEN n * n % 101 < 10 THEN n * 17 % 9973 END"""
 
 
-class Database:
-    """A cluster with a table of `events`. It remembers what was written, for PostgreSQL to repeat."""
+class Events(Database):
+    """A cluster with a table of `events`, and one view `v`."""
 
-    def __init__(self, cluster, reference):
-        self.cluster, self.reference, self.written, self.size = cluster, reference, [], 0
-        self.write(f"CREATE TABLE events ({COLUMNS})")
+    table, columns, row = "events", COLUMNS, EVENT
 
     def write(self, *statements):
         for statement in statements:
             self.within(READY_S, statement)
         self.written += statements
-
-    def append(self, count):
-        last = self.size + count
-        for first in range(self.size + 1, last + 1, 500_000):
-            numbers = f"generate_series({first}::bigint, {min(first + 499_999, last)}) AS numbers (n)"
-            self.write(f"INSERT INTO events SELECT {EVENT} FROM {numbers}")
-        self.size = last
 
     def index(self, columns):
         """For PostgreSQL alone, which must also be made to use it."""
@@ -49,30 +35,6 @@ class Database:
             "ANALYZE events",
             "SET enable_hashjoin = off; SET enable_mergejoin = off",
         ]
-
-    @contextlib.contextmanager
-    def trickle(self):
-        """Appends 100 rows four times a second during the block."""
-        stop = threading.Event()
-
-        def keep_appending():
-            while not stop.is_set():
-                self.append(100)
-                stop.wait(0.25)
-
-        appending = in_background(keep_appending)
-        try:
-            yield
-        finally:
-            stop.set()
-            appending.result()
-
-    def within(self, seconds, statement):
-        try:
-            return self.cluster.sql(f"SET statement_timeout = '{seconds}s'", statement)
-        except psycopg.Error as error:
-            problem = f"{statement.partition(' AS ')[0]}, given {seconds} s, ended with {error.sqlstate}: {error}"
-        pytest.fail(problem)
 
     def create(self, query):
         """Makes the view `v` under live writes, and then changes some of the latest rows."""
@@ -83,22 +45,14 @@ class Database:
         self.write(f"DELETE FROM events WHERE {recent} AND id % 11 = 0")
 
     def check(self, query):
-        """The view must have the rows that PostgreSQL gives for the query."""
-        ours = Counter(map(tuple, self.within(READY_S, "SELECT * FROM v")))
-        while self.written:
-            self.reference.execute(
-                self.written.pop(0).replace("CREATE TABLE", "CREATE TEMP TABLE").replace(" PRIMARY KEY", "")
-            )
-        theirs = Counter(self.reference.execute(query))
-        extra, missing = list(ours - theirs)[:3], list(theirs - ours)[:3]
-        assert theirs and not extra and not missing
+        super().check("v", query)
 
 
 @pytest.fixture
 def db(launch, postgres):
     with postgres.empty_schema() as reference:
         reference.execute("SET work_mem = '128MB'; SET temp_buffers = '512MB'; SET statement_timeout = '60s'")
-        yield Database(launch(workers=2, threads=1, **USUAL), reference)
+        yield Events(launch(workers=2, threads=1, **USUAL), reference)
 
 
 def add_teams(db):

@@ -27,9 +27,11 @@ READING = """n, n * 7919 % 1000, n * n % 1000003 % 200000, n * 31 % 997 % 5,
 class Database:
     """A cluster with a table of `readings`. It remembers what was written, for PostgreSQL to repeat."""
 
+    table, columns, row = "readings", COLUMNS, READING
+
     def __init__(self, cluster, reference):
         self.cluster, self.reference, self.written, self.size = cluster, reference, [], 0
-        self.write(f"CREATE TABLE readings ({COLUMNS})")
+        self.write(f"CREATE TABLE {self.table} ({self.columns})")
 
     def write(self, *statements):
         self.cluster.sql(*statements, worker=1)
@@ -39,7 +41,7 @@ class Database:
         last = self.size + count
         for first in range(self.size + 1, last + 1, 500_000):
             numbers = f"generate_series({first}::bigint, {min(first + 499_999, last)}) AS numbers (n)"
-            self.write(f"INSERT INTO readings SELECT {READING} FROM {numbers}")
+            self.write(f"INSERT INTO {self.table} SELECT {self.row} FROM {numbers}")
         self.size = last
 
     def load(self, count):
