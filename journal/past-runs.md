@@ -3,6 +3,16 @@
 Each figure here is true only of the commit that it names. [BENCHMARKS.md](../BENCHMARKS.md) has today's.
 Unless stated, the cluster is 4 workers of 2 threads on 8 cores, with 100,000 changes a second and 30 standing views.
 
+## At 637005d0
+
+[Later runs](cost-of-format-32.md#with-all-the-changes) have replaced these. The standard run had its store on disk, and ran in turn with DuckDB, which took 5.33, 4.66 and 4.72 s.
+Its eight views took 5.23, 4.99 and 4.94 s, with at most 1.14, 1.14 and 1.13 s of staleness, and a worker's peak at 2249, 2594 and 2298 MiB.
+
+| [900 views](../BENCHMARKS.md#what-a-change-costs-under-900-views), with `--seconds 36` | µs for a change | bytes written | most staleness, s | building the 900, s |
+| --- | --: | --: | --: | --: |
+| 5M rows | 38, 33, 37 | 536, 532, 553 | 1.27, 1.18, 1.23 | 18, 17, 16 |
+| `--variant diverse` | 64, 79, 68 | 1191, 1260, 1202 | 2.57, 2.57, 2.62 | 36, 40, 35 |
+
 ## Runs that ran out of memory
 
 At `78d33489`, up to six benchmarks shared a machine of 128 GiB, most with their stores in memory. We had allowed 15 to 36 GB for each. Those that fell behind took more, and memory ran out at least three times.
