@@ -203,6 +203,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |
+| [unmerged-work](unmerged-work.md) | six changes that are in the history and not in the product, and how to apply them |
 | [bugs](bugs/README.md) | one file for each bug that has been fixed, with what its fix cost |
 | [older bugs](bugs.md) | those that were found before, in one file |
 
