@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, ListArray, RecordBatch, StringArray, new_empty_array};
-use arrow::buffer::OffsetBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{self, DataType, Schema, SchemaRef, TimeUnit};
+use arrow::array::{RecordBatch, new_empty_array};
+use arrow::datatypes::{self, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use seamline_connectors::exported;
 use seamline_core::batches::bytes_of;
 use seamline_core::{Epoch, Error, Result, SqlState, memory};
-use seamline_sql::{Field, Lists, Type};
+use seamline_sql::{Field, Type};
 
 /// The key, among a file's metadata, of the epoch that it was read at.
 const EPOCH_KEY: &str = "seamline.epoch";
@@ -91,28 +90,6 @@ impl Encoder {
 fn parts_of(encoded: Vec<u8>, part_bytes: usize) -> Vec<Bytes> {
     let encoded = Bytes::from(encoded);
     encoded.chunks(part_bytes).map(|part| encoded.slice_ref(part)).collect()
-}
-
-/// A column as other programs read it. A type that Parquet lacks goes as its text.
-fn exported(values: &ArrayRef, ty: Type) -> Result<ArrayRef> {
-    use Type::*;
-    Ok(match ty {
-        Boolean | SmallInt | Int | BigInt | Real | Double | Decimal { .. } => values.clone(),
-        Text | Varchar(_) | Bytea | Date | Timestamp => values.clone(),
-        TimestampTz => {
-            let in_utc = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
-            arrow::array::make_array(values.to_data().into_builder().data_type(in_utc).build()?)
-        }
-        Time => cast(values, &DataType::Time64(TimeUnit::Microsecond))?,
-        _ if let Some(element) = ty.element() => {
-            let Lists { values: elements, rows } = Lists::new(ty, values)?;
-            let elements = exported(&elements, element)?;
-            let offsets = OffsetBuffer::from_lengths(rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
-            let field = datatypes::Field::new("element", elements.data_type().clone(), true);
-            Arc::new(ListArray::try_new(field.into(), offsets, elements, values.nulls().cloned())?)
-        }
-        _ => Arc::new(StringArray::from_iter((0..values.len()).map(|row| ty.to_text(values, row)))),
-    })
 }
 
 fn failed(error: ParquetError) -> Error {
