@@ -16,7 +16,7 @@ use crate::iceberg::manifest::{ADDED, DELETED, EXISTING};
 pub struct Commit {
     request: Value,
     /// The [`state`] of the table that it was made for.
-    made_for: (Option<i64>, i64, i64),
+    made_for: (i64, i64),
     /// Whether it expires any snapshot.
     pub expires: bool,
 }
@@ -75,7 +75,7 @@ impl Commit {
         Self { request: table.request(requirements, updates), made_for: state(table), expires: !expired.is_empty() }
     }
 
-    /// Whether the table is still as it was when this was made. If not, this has taken effect, or never will.
+    /// Whether the table is still as it was when this was made. If not, this may have taken effect, and must be made anew.
     pub fn fits(&self, table: &Table) -> bool {
         self.made_for == state(table)
     }
@@ -86,8 +86,9 @@ impl Commit {
     }
 }
 
-fn state(table: &Table) -> (Option<i64>, i64, i64) {
-    (table.current().map(|it| it.snapshot_id), table.last_sequence_number, table.current_schema_id)
+/// It changes with each commit, also with one that only tags a snapshot which was to expire.
+fn state(table: &Table) -> (i64, i64) {
+    (table.last_sequence_number, table.last_updated_ms)
 }
 
 fn is_data(entry: &Entry) -> bool {

@@ -7,23 +7,27 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 
 use super::names::{DATA, METADATA, folder, sequence_of};
-use super::table::Table;
+use super::table::{DELETES_METADATA, Table};
 use crate::iceberg::manifest::Manifest;
+use crate::iceberg::metadata::Metadata;
 use crate::storage::{Warehouse, read_each, url_of};
 
-/// It blocks, and touches only the files that a [draft](super::Draft) has written for this table.
+/// It blocks, and touches only the files that a [draft](super::Draft) has written for this table, and the table's old metadata files.
 pub fn sweep(warehouse: Arc<dyn Warehouse>, table: &Table) -> Result<()> {
     // By name, as others may spell a folder differently.
     let (mut garbage, mut oldest) = (BTreeMap::new(), i64::MAX);
     for kind in [DATA, METADATA] {
         let folder = url_of(&folder(table, kind))?;
         for (name, _) in warehouse.list(&folder)? {
+            let url = format!("{folder}/{name}");
             if let Some(sequence) = sequence_of(table, &name).filter(|&it| it <= table.last_sequence_number) {
                 oldest = oldest.min(sequence);
-                garbage.insert(name.clone(), format!("{folder}/{name}"));
+                garbage.insert(name.clone(), url);
+            } else if kind == METADATA && is_old_metadata(&*warehouse, table, &name, &url)? {
+                garbage.insert(name, url);
             }
         }
     }
@@ -41,4 +45,24 @@ pub fn sweep(warehouse: Arc<dyn Warehouse>, table: &Table) -> Result<()> {
         manifest.entries(&contents?)?.iter().for_each(|entry| keep(&entry.url));
     }
     warehouse.delete_all(&Vec::from_iter(garbage.into_values()))
+}
+
+/// Whether a file has an earlier state of this table that its log no longer names, and its properties want that deleted.
+/// Some catalogs don't do so themselves.
+fn is_old_metadata(warehouse: &dyn Warehouse, table: &Table, name: &str, url: &str) -> Result<bool> {
+    let Some(log) = table.metadata_log.as_ref().filter(|_| table.property(DELETES_METADATA) == Some("true")) else {
+        return Ok(false);
+    };
+    let mut logged = log.iter().filter_map(|it| it["metadata-file"].as_str()?.rsplit('/').next());
+    if !name.ends_with(".metadata.json") || logged.any(|it| it == name) {
+        return Ok(false);
+    }
+    let metadata = match warehouse.read(url) {
+        Err(error) if error.state == SqlState::MISSING => return Ok(false),
+        contents => Metadata::parse(url, &contents?),
+    };
+    Ok(metadata.is_ok_and(|it| {
+        it.table_uuid.as_ref() == Some(&table.table_uuid)
+            && it.last_sequence_number.is_some_and(|sequence| sequence < table.last_sequence_number)
+    }))
 }

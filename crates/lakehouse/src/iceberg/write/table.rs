@@ -11,8 +11,10 @@ use crate::storage::{Warehouse, url_of};
 use crate::{damaged, unsupported};
 
 pub const FORMAT_VERSION: u64 = 2;
-/// How many earlier metadata files the catalog is asked to keep.
-const METADATA_FILES: &str = "20";
+/// The property that has a metadata file deleted once it has left the table's log of them.
+pub const DELETES_METADATA: &str = "write.metadata.delete-after-commit.enabled";
+/// The properties that keep metadata files from piling up.
+const UPKEEP: [(&str, &str); 2] = [(DELETES_METADATA, "true"), ("write.metadata.previous-versions-max", "20")];
 
 /// A table in a catalog, as of one commit.
 #[derive(Deserialize)]
@@ -42,6 +44,7 @@ pub struct Table {
     current_snapshot_id: Option<i64>,
     snapshots: Option<Vec<TableSnapshot>>,
     refs: Option<BTreeMap<String, Value>>,
+    pub(super) metadata_log: Option<Vec<Value>>,
 }
 
 /// One of a [`Table`]'s snapshots.
@@ -79,11 +82,7 @@ impl Table {
         location: Option<&str>,
         mut properties: BTreeMap<&str, &str>,
     ) -> Result<Self> {
-        properties.extend([
-            ("format-version", "2"),
-            ("write.metadata.delete-after-commit.enabled", "true"),
-            ("write.metadata.previous-versions-max", METADATA_FILES),
-        ]);
+        properties.extend(UPKEEP.into_iter().chain([("format-version", "2")]));
         let mut request = json!({"name": name.rsplit('.').next(), "schema": schema, "properties": properties});
         if let Some(location) = location {
             request["location"] = location.into();
@@ -91,8 +90,9 @@ impl Table {
         Self::parse(name, &catalog.create_table(name, &request).await?)
     }
 
-    /// Returns it as it is afterwards.
-    pub async fn set_properties(&self, catalog: &Catalog, properties: BTreeMap<&str, &str>) -> Result<Self> {
+    /// Sets these, and those for its upkeep that it lacks. Returns it as it is afterwards.
+    pub async fn set_properties(&self, catalog: &Catalog, mut properties: BTreeMap<&str, &str>) -> Result<Self> {
+        properties.extend(UPKEEP.into_iter().filter(|(name, _)| self.property(name).is_none()));
         let request = self.request(Vec::new(), vec![json!({"action": "set-properties", "updates": properties})]);
         Self::parse(&self.name, &catalog.update_table(&self.name, &request).await?)
     }
