@@ -1,5 +1,7 @@
 """Each snapshot of an Iceberg sink's table is its view at one epoch, to pyiceberg, to DuckDB and to `COPY`."""
 
+import contextlib
+import itertools
 import os
 import random
 import re
@@ -11,11 +13,12 @@ from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 from pyarrow.fs import FileSelector, S3FileSystem
 
-from harness import PATIENCE_S, patiently, refused, until
+from harness import PATIENCE_S, in_background, patiently, refused, until
 from harness.catalog_front import CatalogFront
 from harness.iceberg import CatalogBucket
 
@@ -67,6 +70,11 @@ class Lake:
 
     def snapshots(self):
         return sorted(self.table().snapshots(), key=lambda it: it.sequence_number)
+
+    def live_rows(self):
+        """By the current snapshot's summary."""
+        summaries = [it.summary for it in self.snapshots()]
+        return summaries and int(summaries[-1]["total-records"]) - int(summaries[-1]["total-position-deletes"])
 
     def settle(self, view="v"):
         """Waits until pyiceberg reads the view's rows, and returns those."""
@@ -253,6 +261,32 @@ def test_kills_in_the_middle_of_commits_lose_and_repeat_nothing(lake):
     assert lake.full_writes() == 1
 
 
+def test_every_snapshot_is_whole_while_writes_flow_and_the_cluster_is_killed(lake):
+    """Each statement moves a tenth of the rows to the next step, so a snapshot's last step decides all its rows."""
+    cluster, rng, step = lake.launch(), random.Random(5), 0
+    lake.start(rows=300, commit_interval="0")
+
+    def write():
+        with contextlib.suppress(psycopg.Error), cluster.connect() as connection:
+            for next_step in itertools.count(step + 1):
+                connection.execute(f"UPDATE t SET n = {next_step} WHERE id % 10 = {next_step % 10}")
+
+    for _ in range(5):
+        writing, goal = in_background(write), len(lake.snapshots()) + rng.randrange(2, 6)
+        until(lambda goal=goal: len(lake.snapshots()) >= goal, "there are new snapshots")
+        cluster.kill()
+        writing.result(PATIENCE_S)
+        cluster.start()
+        step = patiently(cluster.value, "SELECT max(n) FROM t")
+    lake.check_all_readers()
+    steps = []
+    for snapshot in lake.snapshots()[:40]:
+        rows = lake.rows(snapshot.snapshot_id, selected_fields=("id", "n"))
+        steps.append(last := max(n for _, n in rows))
+        assert rows == bag((id, max(0, last - (last - id) % 10)) for id in range(1, 301))
+    assert steps == sorted(set(steps)) and lake.full_writes() == 1
+
+
 def test_a_worker_that_was_replaced_and_wakes_harms_nothing(lake):
     cluster, rng, paused = lake.launch(workers=3), random.Random(3), Future()
     lake.start()
@@ -404,6 +438,23 @@ def test_a_sink_follows_its_view_through_a_replacement(lake):
     lake.check_all_readers()
 
 
+def test_a_table_in_a_folder(lake, folder):
+    """SeaweedFS has tables only in buckets, so the front gives this one another location."""
+    forward = lake.front.forward
+
+    def relocate(path, body):
+        status, answer = forward(path, body)
+        return status, answer.replace(b'"location":"s3://warehouse/shop/v"', f'"location":"file://{folder}/v"'.encode())
+
+    lake.front.forward = relocate
+    cluster = lake.launch(workers=1, external=[folder, lake.front.address])
+    lake.start(keep_snapshots=2)
+    for step in range(1, 4):
+        cluster.sql(f"UPDATE t SET n = 1 WHERE id % 5 = {step}")
+        assert lake.settle() == bag(lake.copied("v"))
+    until(lambda: {it.name for it in folder.rglob("*.*")} == lake.needed(), "only the snapshots' files are left")
+
+
 def test_options_and_places_are_checked(lake):
     cluster = lake.launch(workers=1, external=["s3://warehouse/shop/v", lake.front.address])
     cluster.sql("CREATE TABLE v (id int)")
@@ -458,8 +509,26 @@ def test_a_table_and_changes_that_exceed_a_small_workers_shares_of_memory(lake):
         ):
             cluster.sql(statement)
             until(lambda count=count: len(lake.snapshots()) == count, "there is a new snapshot")
-            assert duckdb.sql(totals).fetchall() == cluster.sql("SELECT count(*), count(*), sum(n)::bigint FROM v")
+            assert duckdb.sql(totals).fetchall() == cluster.sql(
+                "SELECT count(*), count(*) AS ids, sum(n)::bigint FROM v"
+            )
     assert lake.full_writes() == 1
+
+
+def test_wide_rows_fit_a_small_worker(lake):
+    """They take 300 MB, and compress to almost nothing, so a file's rewrite must decode few at a time."""
+    cluster = lake.launch(workers=1, memory="256MiB")
+    cluster.sql("CREATE TABLE v (id int PRIMARY KEY, body text)", lake.sink(commit_interval="2 seconds"))
+    for first in range(0, 1500, 20):
+        cluster.sql(f"INSERT INTO v SELECT i, repeat(md5(i::text), 6250) FROM generate_series({first}, {first + 19}) i")
+    until(lambda: lake.live_rows() == 1500, "the table has all rows")
+    for remainder in range(40):
+        cluster.sql(f"DELETE FROM v WHERE id BETWEEN {remainder * 30} AND {remainder * 30 + 14}")
+    until(lambda: lake.live_rows() == 900, "the rows are gone")
+    totals = "SELECT count(*), sum(id * length(body)::bigint)::bigint FROM "
+    with lake.bucket.duckdb() as duckdb:
+        assert duckdb.sql(totals + "lake.shop.v").fetchall() == cluster.sql(totals + "v")
+    assert any(int(it.summary["deleted-data-files"]) for it in lake.snapshots()) and lake.full_writes() == 1
 
 
 def test_the_guide_runs(lake, tansu):

@@ -168,7 +168,7 @@ impl<'a> Round<'a> {
             let places = keys
                 .iter()
                 .zip(&whole)
-                .map(|(&key, row)| Hash::from(key) << ROW_BITS | hash(row.data()) % (1 << ROW_BITS));
+                .map(|(&key, row)| (Hash::from(key) << ROW_BITS) | (hash(row.data()) % (1 << ROW_BITS)));
             visit(&rows, &Vec::from_iter(places), &changes.weights)?;
         }
         Ok(())
