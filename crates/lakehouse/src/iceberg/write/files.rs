@@ -10,8 +10,8 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, RowGroupMetaData};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::statistics::Statistics;
 use roaring::RoaringBitmap;
 use seamline_core::batches::bytes_of;
@@ -43,7 +43,11 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new(schema: SchemaRef, size: FileSize) -> Result<Self> {
-        let properties = WriterProperties::builder()
+        Self::with_properties(schema, size, WriterProperties::builder())
+    }
+
+    fn with_properties(schema: SchemaRef, size: FileSize, properties: WriterPropertiesBuilder) -> Result<Self> {
+        let properties = properties
             .set_compression(Compression::ZSTD(Default::default()))
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true);
@@ -66,7 +70,7 @@ impl Encoder {
     pub fn finish(mut self, path: String) -> Result<(File, Bytes)> {
         self.writer.flush().map_err(failed)?;
         let bounds = bounds(&self.schema, self.writer.flushed_row_groups());
-        let batch_rows = parquet::file::metadata::KeyValue::new(BATCH_ROWS_KEY.into(), self.batch_rows.to_string());
+        let batch_rows = KeyValue::new(BATCH_ROWS_KEY.into(), self.batch_rows.to_string());
         self.writer.append_key_value_metadata(batch_rows);
         let bytes = Bytes::from(self.writer.into_inner().map_err(failed)?);
         Ok((File { path, bytes: bytes.len() as u64, rows: self.rows, bounds, deletes_of: None }, bytes))
@@ -100,7 +104,9 @@ pub fn decode(
 /// A file at `path` that deletes the rows at these `positions` of a data file.
 pub fn encode_deletes(path: String, of: &str, positions: &RoaringBitmap, size: FileSize) -> Result<(File, Bytes)> {
     let (schema, mut positions) = (schema_of_deletes(), positions.iter().map(i64::from).peekable());
-    let mut encoder = Encoder::new(schema.clone(), size)?;
+    // No position repeats.
+    let properties = WriterProperties::builder().set_column_dictionary_enabled("pos".into(), false);
+    let mut encoder = Encoder::with_properties(schema.clone(), size, properties)?;
     while positions.peek().is_some() {
         let positions = Int64Array::from_iter_values(Vec::from_iter(positions.by_ref().take(MAX_BATCH_ROWS)));
         let paths = StringArray::from_iter_values(std::iter::repeat_n(of, positions.len()));
