@@ -35,6 +35,8 @@ The first snapshot took 0.9 s of the worker's processor time.
 
 The changed rows themselves are 26 kB and 0.53 MB. The rest is compaction, delete files that are written anew, and manifests.
 
+Once, outside the tests, two sinks were left for 13 minutes, and the cluster was then killed. The one whose view had rested went on from its changes. The one whose catalog had been away wrote all rows. Both tables were right.
+
 ## Wrong guesses
 
 - That a catalog deletes old `metadata.json` files if the table's properties ask for that. SeaweedFS only shortens the log, so the sweep deletes them.
