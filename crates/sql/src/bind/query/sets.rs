@@ -17,7 +17,7 @@ use crate::parse::{KEYWORDS, fold};
 use crate::rel::{Rel, Source};
 use crate::scalar::{Arrays, Documents, Function, Scalar, Var};
 use crate::value::rows::reader;
-use crate::value::{Interval, Type, array};
+use crate::value::{Interval, Object, Type, array};
 
 /// In microseconds, about 300 years. After a longer step than this, the first value that is left out may be no timestamp, which is an error.
 const MAX_EVEN_STEP: i128 = 10i128.pow(16);
@@ -27,7 +27,11 @@ type Set = Vec<(Option<&'static str>, Scalar)>;
 
 /// The value that the function `name` returns for an element of one of its columns. No array has arrays, so those are in it as text.
 fn member(name: &str, element: Var) -> Scalar {
-    Scalar::from(element).cast(if name == "regexp_matches" { Type::TEXTS } else { element.ty })
+    Scalar::from(element).cast(match name {
+        "regexp_matches" => Type::TEXTS,
+        "pg_partition_ancestors" => Type::Oid(Object::Relation),
+        _ => element.ty,
+    })
 }
 
 impl Binder<'_> {
@@ -71,6 +75,8 @@ impl Binder<'_> {
             ("information_schema._pg_expandarray", [value @ Value::Typed(array)]) if is_array(value) => {
                 EXPANDED_FIELDS.map(Some).into_iter().zip([array.clone(), array.positions(Type::Int)]).collect()
             }
+            // No table is a partition.
+            ("pg_partition_ancestors", [_]) if !self.in_view => vec![(None, Scalar::literal(Type::OID.array()?, "{}"))],
             ("pg_get_keywords", []) if !self.in_view => {
                 let words = Vec::from_iter(KEYWORDS.split_whitespace());
                 let each = |value| {
