@@ -8,7 +8,7 @@ statement was then sent here. The columns of each catalog table were also compar
 
 | client | what failed |
 | --- | --- |
-| psql 18.6 | `pg_partition_ancestors`, behind it `connoinherit` and `coninhcount`; in `\l+`, the role `pg_read_all_stats` and the default tablespace |
+| psql 18.6 | `pg_partition_ancestors`, behind it `connoinherit` and `coninhcount`; in `\dx`, `pg_available_extensions`; in `\l+`, the role `pg_read_all_stats` and the default tablespace |
 | pg_dump 18.6 | `relallvisible` |
 | asyncpg, and psql in the C locale, through PgBouncer 1.18 | `SET client_encoding` refused spellings that the startup message took |
 | Sequelize 6.37 | `pg_statio_all_tables`, `constraint_column_usage`; and `array_agg(attname)`, which it needs as a `name[]`, since node-postgres leaves only that type unparsed |
@@ -44,7 +44,7 @@ A file's types are written before its rows are known, and a `numeric` without bo
 
 - `RETURNING` with `ON CONFLICT`, which both ORMs' `upsert` sends by default.
 - An offset other than zero as a session's time zone. `GMT-05:30` would compute rightly, but `to_char` would name the zone wrongly.
-- `tableoid` outside `pg_dump`, `pg_partition_tree`, and most columns of `pg_settings`, which psql's rarer commands need.
+- `tableoid` outside `pg_dump`, and most columns of `pg_settings`, which psql's rarer commands need.
 - Of the catalog's names, only `attname` has the type `name`.
 - A cancel request isn't passed to a worker that is cut off or left out.
 - Exports in many files, with `PARTITION_BY`, were not begun.

@@ -54,13 +54,14 @@ def run(*command, **options):
 def test_psql_describes_everything(urls, program):
     commands = [r"\d", r"\dt", r"\dm", r"\dv", r"\di", r"\dt *tem?", r"\d items", r"\d+ items", r'\d+ "Notes"']
     commands += [r"\d cheap", r"\d totals", r"\d items_pkey", r"\d by_price", r"\l seamline", r"\df", r"\dT", r"\ds", r"\dp"]
-    commands += [r"\db", r"\dc", r"\dO", r"\dRs", r"\dX", r"\do"]
+    commands += [r"\dc", r"\dO", r"\dRs", r"\dX", r"\do", r"\dP+", r"\deu", r"\dl", r"\dx none"]
     for command in commands:
         ours, theirs = [run(program("psql"), "-XA", url, "-c", command) for url in urls]
         assert ours == theirs, command
     for command, shown in {r"\dn": "public|", r"\du": "seamline|", r"\d+ totals": "GROUP BY", r"\dt+": "items"}.items():
         assert shown in run(program("psql"), "-XA", urls[0], "-c", command), command
-    assert "|pg_default|" in run(program("psql"), "-XA", urls[0], "-c", r"\l+")
+    for command in [r"\l+", r"\db+"]:
+        assert "pg_default|" in run(program("psql"), "-XA", urls[0], "-c", command), command
 
 
 def test_the_newest_pg_dump_copies_the_definitions(launch):
@@ -104,6 +105,7 @@ def test_information_schema_and_the_catalog_agree_with_postgres(urls):
         "SELECT format('\"%s\".\"%s\"', udt_schema, udt_name)::regtype FROM information_schema.columns WHERE table_name = 'items'",
         "SELECT table_name, column_name FROM information_schema.constraint_column_usage WHERE table_schema = 'public'",
         "SELECT pg_partition_ancestors('items')",
+        "SELECT name, installed_version FROM pg_available_extensions WHERE name = 'none'",
     ]
     with psycopg.connect(urls[0]) as ours, psycopg.connect(urls[1]) as theirs:
         for query in queries:

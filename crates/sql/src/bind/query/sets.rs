@@ -29,9 +29,14 @@ type Set = Vec<(Option<&'static str>, Scalar)>;
 fn member(name: &str, element: Var) -> Scalar {
     Scalar::from(element).cast(match name {
         "regexp_matches" => Type::TEXTS,
-        "pg_partition_ancestors" => Type::Oid(Object::Relation),
+        "pg_partition_ancestors" | "pg_partition_tree" if element.ty == Type::OID => Type::Oid(Object::Relation),
         _ => element.ty,
     })
+}
+
+/// A set without rows.
+fn empty(columns: &[(&'static str, Type)]) -> Result<Set> {
+    columns.iter().map(|&(name, ty)| Ok((Some(name), Scalar::literal(ty.array()?, "{}")))).collect()
 }
 
 impl Binder<'_> {
@@ -75,8 +80,17 @@ impl Binder<'_> {
             ("information_schema._pg_expandarray", [value @ Value::Typed(array)]) if is_array(value) => {
                 EXPANDED_FIELDS.map(Some).into_iter().zip([array.clone(), array.positions(Type::Int)]).collect()
             }
-            // No table is a partition.
-            ("pg_partition_ancestors", [_]) if !self.in_view => vec![(None, Scalar::literal(Type::OID.array()?, "{}"))],
+            // There are no partitions or extensions.
+            ("pg_partition_ancestors", [_]) if !self.in_view => empty(&[("relid", Type::OID)])?,
+            ("pg_partition_tree", [_]) if !self.in_view => empty(&[
+                ("relid", Type::OID),
+                ("parentrelid", Type::OID),
+                ("isleaf", Type::Boolean),
+                ("level", Type::Int),
+            ])?,
+            ("pg_available_extensions", []) if !self.in_view => {
+                empty(&[("name", Type::Name), ("default_version", Type::Text), ("comment", Type::Text)])?
+            }
             ("pg_get_keywords", []) if !self.in_view => {
                 let words = Vec::from_iter(KEYWORDS.split_whitespace());
                 let each = |value| {

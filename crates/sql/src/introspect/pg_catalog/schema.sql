@@ -212,6 +212,15 @@ CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolconfig AS useconfig
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
+CREATE VIEW pg_catalog.pg_available_extensions AS
+SELECT name, default_version, NULL AS installed_version, comment FROM pg_catalog.pg_available_extensions();
+
+CREATE VIEW pg_catalog.pg_user_mappings AS
+SELECT oid AS umid, oid AS srvid, srvname, srvowner AS umuser, NULL AS usename, srvoptions AS umoptions
+FROM pg_catalog.pg_foreign_server;
+
+CREATE VIEW pg_catalog.pg_largeobject_metadata AS SELECT 0::oid AS oid, 0::oid AS lomowner, NULL::text[] AS lomacl WHERE false;
+
 -- Unlike PostgreSQL's, these two list materialized views too.
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(grantor) AS grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') AS grantee,
