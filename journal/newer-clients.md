@@ -48,3 +48,16 @@ A file's types are written before its rows are known, and a `numeric` without bo
 - Of the catalog's names, only `attname` has the type `name`.
 - A cancel request isn't passed to a worker that is cut off or left out.
 - Exports in many files, with `PARTITION_BY`, were not begun.
+
+## What was run
+
+On a debug build, on a crowded machine. No stored type has changed.
+
+- **The new tests** of `test_tools`, `test_pgbouncer`, `test_sessions` and `test_exports` pass. Without the change they fail, and that of the cancel request hangs.
+- **Also passing:** the rest of `test_tools` and `test_sessions`; `test_drivers`, `test_dumps`, `test_deployments`, `test_stored_sql`, `test_schemas`, `test_letters`, `test_constructs`,
+  `test_writes`, `test_rights`, `test_every_right`, `test_security` and `test_formats`; the Rust tests `postgres` and `doors`; and Clippy.
+- **With psql and pg_dump 18,** `test_dumps` and `test_deployments` pass, but for restoring into PostgreSQL 15, which lacks the script's `transaction_timeout`.
+- **In part:** 37 tests of `test_upgrades` and `test_catalog_size` had passed, and none failed, when the run was cut off.
+- **Not run:** `./test` itself, and so its new steps that install PgBouncer and PostgreSQL 18 (`npm ci` was run by hand); the exports of wide rows and to SeaweedFS; timed tests;
+  the Rust unit tests and the simulation; a cancel request during a failover. TypeORM asks for Node 20, and Debian 12's is 18, which wasn't tried.
+- **Not explained:** one run of the TypeORM script, on the earlier binary at a load of 160, hadn't ended after 20 s. The next took 5 s.
