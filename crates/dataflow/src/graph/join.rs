@@ -9,6 +9,7 @@ use seamline_store::Layout;
 
 use super::index_candidate::Input;
 use super::lower::{Lowering, Stream};
+use super::recursion::Purpose;
 use super::rows_of;
 use crate::operator::{FilterProject, Join, Operator};
 use crate::output::Transform;
@@ -86,6 +87,11 @@ impl Lowering<'_> {
 
     /// Some rows, arranged by `key`.
     pub(super) fn side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
+        let purpose = Purpose::Side(rows.branches.clone(), key.to_vec(), part);
+        self.once_for_all_levels(purpose, |this| this.new_side(rows, key, part))
+    }
+
+    fn new_side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
         if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }

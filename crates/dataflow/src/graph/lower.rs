@@ -14,6 +14,7 @@ use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
+use super::recursion::Unrolling;
 use super::{Contents, Fingerprint, Flow, Graph, Saltable, Truncatable, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
@@ -51,6 +52,7 @@ pub(super) fn lower(
         contents: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,
+        unrolling: None,
     };
 
     let rows = match &view.index {
@@ -180,7 +182,7 @@ pub(super) struct Lowering<'a> {
     pub layouts: Vec<Arc<Layout>>,
     pub flows: Vec<Flow>,
     /// The stateful plans so far.
-    lowered: Vec<(Plan, Stream)>,
+    pub lowered: Vec<(Plan, Stream)>,
     /// The arrangements that several operators may read, each with its rows.
     arranged: Vec<(Stream, ArrangementId)>,
     /// The view's index candidates as the catalog has them, and those that have arisen so far.
@@ -200,6 +202,8 @@ pub(super) struct Lowering<'a> {
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
     pub replicated: Vec<(Plan, Vec<usize>, ArrangementId)>,
     pub probe_count: ProbeId,
+    /// The recursion whose step is being lowered, if any.
+    pub unrolling: Option<Unrolling>,
 }
 
 impl Lowering<'_> {
@@ -284,6 +288,8 @@ impl Lowering<'_> {
             }
             Plan::Join { .. } => self.join(plan),
             Plan::RangeJoin(join) => self.range_join(plan, join),
+            Plan::Recursion(recursion) => self.recursion(recursion),
+            Plan::WorkTable(columns) => self.work_table().select(columns),
             Plan::TopN { input: below, keys, order, ranking, limit, has_many_rows } => {
                 let (mut input, top) = (self.lower(below), Top { keys, order, ranking: *ranking, limit: *limit });
                 if let Some(best) = self.truncate(&input, top) {

@@ -60,6 +60,10 @@ impl Lowering<'_> {
     /// How each side of a partitioned `join` is salted, if the view has a skew for one of those that `may_be_hot`.
     pub(super) fn saltings_of(&mut self, join: &Plan, may_be_hot: [bool; 2]) -> Option<[Salted; 2]> {
         let Plan::Join { left, right, kind, on, strategy, .. } = join else { unreachable!("a join") };
+        // The levels of a recursion share the other side, so none can have it salted for itself.
+        if join.reads_work_table() {
+            return None;
+        }
         let (plans, rows) = ([&**left, &**right], [self.lower(left), self.lower(right)]);
         let keys = self.join_keys(&rows, on);
         // The two halves of a full join share their inputs.
