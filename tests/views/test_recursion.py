@@ -210,4 +210,6 @@ def test_what_no_view_can_keep_is_refused_with_what_to_write(cluster):
         f"SELECT n FROM ({inner}) x": "define it before that one",
     }.items():
         with refused("0A000", advice):
-            cluster.sql(f"CREATE MATERIALIZED VIEW v AS WITH RECURSIVE r AS (SELECT 0 AS n UNION {step}) TABLE r")
+            cluster.sql(
+                f"CREATE MATERIALIZED VIEW v AS WITH RECURSIVE r AS (SELECT 0 AS n UNION {step}) SELECT n FROM r"
+            )
