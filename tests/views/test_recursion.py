@@ -40,7 +40,7 @@ WALKS = """
     SELECT {few} AS n UNION SELECT (SELECT min(b) FROM edges WHERE a = n) FROM r
     SELECT {few} AS n UNION SELECT best FROM r JOIN (SELECT a, max(b) AS best FROM edges GROUP BY a) e ON a = n
     SELECT {few} AS n UNION SELECT e.b FROM r, LATERAL (SELECT b FROM edges WHERE a = n ORDER BY cost, id LIMIT 1) e
-    SELECT id AS n FROM nodes WHERE id < {few} {union} SELECT DISTINCT parent / 2 FROM r JOIN nodes ON id = n
+    SELECT id AS n FROM nodes WHERE id < {few} {union} SELECT DISTINCT parent / 2 FROM r JOIN nodes ON id = n WHERE parent >= 0
     SELECT id AS n, 1::bigint AS place FROM nodes WHERE id < 3 {union} SELECT id, rank() OVER (PARTITION BY parent ORDER BY name) FROM r JOIN nodes ON parent = n
     SELECT cost AS n FROM edges {union} SELECT n + 3 FROM r WHERE n < 30
     SELECT cost AS n, cost::float8 AS x FROM edges UNION SELECT n * 3 % 7, n % 2 + 0.5 FROM r
@@ -90,7 +90,7 @@ def draw_change(random):
 def test_random_recursive_views_equal_postgres_under_changes_and_a_kill(oracle, seed):
     random, cluster = Random(seed), oracle.cluster
     oracle.run(*TABLES, draw_rows(random, "nodes", range(NODES)), draw_rows(random, "edges", range(2 * NODES)))
-    oracle.postgres.execute("SET jit = off")
+    oracle.postgres.execute("SET jit = off; SET statement_timeout = '60s'")
     queries = [CORRELATED] * (seed % 2)
     for walk in WALKS.strip().splitlines()[seed % 2 :: 2]:
         walk = walk.strip().format(union=random.choice(["UNION", "UNION ALL"]), few=random.randrange(1, 8))
@@ -175,6 +175,24 @@ def test_a_view_that_does_not_converge_fails_alone_and_only_while_its_cycle_last
     with refused("22003", "a join of the view has more than"):
         cluster.sql("SELECT * FROM v")
     assert cluster.sql("DELETE FROM edges WHERE a = 2", "SELECT count(*) FROM v") == [(3,)]
+
+
+def test_a_view_whose_levels_keep_multiplying_is_given_up_before_it_fills_the_store(launch):
+    cluster = launch(workers=1, memory="256MiB")
+    paths = """WITH RECURSIVE r AS (SELECT 0 AS n, repeat('-', 100) AS path UNION ALL
+        SELECT b, path || b FROM r JOIN edges ON a = n) SELECT count(*) FROM r"""
+    cluster.sql(*TABLES, "INSERT INTO edges SELECT i, i / 4, i % 4 FROM generate_series(0, 15) i WHERE i / 4 < i % 4")
+    cluster.sql(
+        f"CREATE MATERIALIZED VIEW v AS {paths}", "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM edges"
+    )
+    cluster.sql("INSERT INTO edges SELECT i, i / 4, i % 4 FROM generate_series(0, 15) i WHERE i / 4 >= i % 4")
+    assert cluster.value("SELECT * FROM other") == 16
+    until(lambda: cluster.view("v").state == "failed", "the view has failed")
+    assert "may never end" in cluster.view("v").error
+    with refused("53000", "may never end"):
+        cluster.sql(f"CREATE MATERIALIZED VIEW w AS {paths}")
+    cluster.sql("DELETE FROM edges WHERE a >= b", "REFRESH MATERIALIZED VIEW v")
+    assert cluster.value("SELECT * FROM v") == 8
 
 
 def test_a_row_that_fails_in_a_step_fails_the_view_until_it_is_gone(oracle):

@@ -24,7 +24,7 @@ use super::join::Part;
 use super::lower::{Lowering, Stream};
 use super::{ERRORS, Graph, errors_of};
 use crate::operator::Reading;
-use crate::output::Transform;
+use crate::output::{Sink, Transform};
 
 /// What the lowering of a step needs.
 pub(super) struct Unrolling {
@@ -43,12 +43,21 @@ pub(super) enum Purpose {
     BucketCounts(ArrangementId),
 }
 
+fn is_alarm(sink: &Sink) -> bool {
+    matches!(sink.transforms.last(), Some(Transform::TooDeep(_)))
+}
+
 impl Graph {
     /// The gauges of its recursions. One that isn't blank asks for more levels.
     pub fn depth_gauges(&self) -> impl Iterator<Item = ArrangementId> {
-        let sinks = self.flows.iter().flat_map(|flow| &flow.sinks);
-        let alarms = sinks.filter(|sink| matches!(sink.transforms.last(), Some(Transform::TooDeep(_))));
+        let alarms = self.flows.iter().flat_map(|flow| &flow.sinks).filter(|sink| is_alarm(sink));
         alarms.map(|sink| sink.target.id).filter(|id| id.index != ERRORS)
+    }
+
+    /// What its flows read up to the last level of its last recursion: the levels, and all that they are made from.
+    pub fn inputs_of_recursions(&self) -> impl Iterator<Item = ArrangementId> {
+        let last = self.flows.iter().filter(|flow| flow.sinks.iter().any(is_alarm)).map(|flow| flow.stage).max();
+        self.flows.iter().filter(move |flow| Some(flow.stage) <= last).flat_map(|flow| flow.inputs.iter().copied())
     }
 }
 

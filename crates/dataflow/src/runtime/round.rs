@@ -2,7 +2,8 @@
 //!
 //! Flows are run in rounds, by their depth. In a round, each flow whose inputs are now whole is updated, and their output
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
-//! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
+//! beside their changes. Once nothing that a later round reads has changed on any worker, the rounds end. So a deep view
+//! adds none to an epoch whose changes don't reach it.
 //!
 //! A round's [fused](super::fusion) flows run first. The others run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
 //!
@@ -121,7 +122,7 @@ impl Rounds<'_> {
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
             let is_done = carried.is_empty() && moves.settled.is_empty() && bundles.is_empty();
-            let goes_on = !is_done || changed.any(|&id| topology.is_read(id));
+            let goes_on = !is_done || changed.any(|&id| topology.is_read_after(id, round));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
             let (pieces, bundles, all) = self.exchange.route_with_bundles(emitted, bundles, own).await?;
             if !all.overruns.is_empty() {
