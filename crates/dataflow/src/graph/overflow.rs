@@ -39,8 +39,9 @@ impl Lowering<'_> {
             return;
         }
         let inputs = self.flows[rows.branches[0].0].inputs.clone();
-        let counts = [inputs[0], inputs[1]].map(|input| {
-            self.once_for_all_levels(Purpose::BucketCounts(input), |this| {
+        let counts = [0, 1].map(|side| {
+            let input = inputs[side];
+            self.once_for_all_levels(Purpose::BucketCounts(join.clone(), side, input), |this| {
                 let layout = this.layout(input);
                 let rows = this.flow(Operator::Pass(Vec::new()), vec![input], layout.types().to_vec(), None);
                 // The join's own scan is the one to count and to limit.

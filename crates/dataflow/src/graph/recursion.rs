@@ -39,8 +39,9 @@ pub(super) struct Unrolling {
 pub(super) enum Purpose {
     /// The side of a join: the branches of its rows, its key, and what the join does with them.
     Side(Vec<(usize, Vec<Transform>)>, Vec<usize>, Part),
-    /// The counts with which a join of this input is checked for overflow.
-    BucketCounts(ArrangementId),
+    /// The counts with which a join is checked for overflow: that join, which of its inputs, and that input. Two joins share none
+    /// even if they come to read one index, as the view's state must not depend on how its index candidates are met.
+    BucketCounts(Plan, usize, ArrangementId),
 }
 
 fn is_alarm(sink: &Sink) -> bool {
