@@ -10,7 +10,7 @@ import re
 import sys
 import time
 
-from harness import Cluster
+from harness import Cluster, until
 from harness.loads import USUAL
 from harness.postgres import Postgres
 from load_speed import processor_seconds
@@ -18,12 +18,12 @@ from load_speed import processor_seconds
 ROWS, CHANGES = 3_000_000, 20
 ROOTS = "SELECT id, id AS root FROM links WHERE a = 0 UNION ALL SELECT c.id, root FROM links c JOIN r ON c.a = r.id"
 REACH = "SELECT 1 AS id UNION SELECT b FROM r JOIN links ON a = r.id"
-#: The ends `a` and `b` of the link `n`, and the walk.
+#: The ends `a` and `b` of the link `n`, the walk, and the levels that its view ends up with.
 CASES = {
-    "tree of 7 levels": ("n / 10, 0", ROOTS),
-    "tree of 22 levels": ("n / 2, 0", ROOTS),
-    "forest of 60 levels": ("greatest(n - 50000, 0), 0", ROOTS),
-    "graph with cycles": ("n % 1000000, n * n % 15485863 % 1000000", REACH),
+    "tree of 7 levels": ("n / 10, 0", ROOTS, 16),
+    "tree of 22 levels": ("n / 2, 0", ROOTS, 32),
+    "forest of 60 levels": ("greatest(n - 50000, 0), 0", ROOTS, 128),
+    "graph with cycles": ("n % 1000000, n * n % 15485863 % 1000000", REACH, 32),
 }
 
 
@@ -34,8 +34,8 @@ def change_ms(cluster: Cluster, change: str) -> tuple[float, float]:
     return (time.monotonic() - began) / CHANGES * 1000, (processor_seconds(cluster) - before) / CHANGES * 1000
 
 
-def measure(name: str, postgres: Postgres) -> None:
-    ends, walk = CASES[name]
+def measure(name: str) -> None:
+    ends, walk, levels = CASES[name]
     query, changes = (
         f"WITH RECURSIVE r AS ({walk}) SELECT * FROM r",
         ["UPDATE links SET a = a - 1", "UPDATE o SET x = x + 1"],
@@ -48,7 +48,11 @@ def measure(name: str, postgres: Postgres) -> None:
         "CREATE MATERIALIZED VIEW other AS SELECT sum(x) FROM o",
     ]
     create, summary = f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT count(*), sum(id) FROM v"
-    with postgres.empty_schema() as reference, Cluster(workers=2, threads=2, **USUAL) as cluster:
+    with (
+        Postgres() as postgres,
+        postgres.empty_schema() as reference,
+        Cluster(workers=2, threads=2, **USUAL) as cluster,
+    ):
         reference.execute("; ".join([*load, "CREATE INDEX ON links (a)", "ANALYZE", "SET work_mem = '256MB'"]))
         began = time.monotonic()
         reference.execute(create)
@@ -59,7 +63,7 @@ def measure(name: str, postgres: Postgres) -> None:
         cluster.sql(create)
         ready_s, ready_cpu_s = time.monotonic() - began, processor_seconds(cluster) - before
         assert cluster.sql(summary) == reference.execute(summary).fetchall()
-        time.sleep(10)  # It may be built again with more levels.
+        until(lambda: f"than {levels} levels" in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v")), "it has its levels")
         costs = [change_ms(cluster, change) for change in changes]
         assert not cluster.sql("VERIFY MATERIALIZED VIEW v")
         cluster.sql("DROP MATERIALIZED VIEW v")
@@ -74,6 +78,5 @@ def measure(name: str, postgres: Postgres) -> None:
 
 
 if __name__ == "__main__":
-    with Postgres() as server:
-        for case in (case for case in CASES if re.search("".join(sys.argv[1:]), case)):
-            measure(case, server)
+    for case in (case for case in CASES if re.search("".join(sys.argv[1:]), case)):
+        measure(case)
