@@ -179,7 +179,7 @@ def test_a_view_that_does_not_converge_fails_alone_and_only_while_its_cycle_last
 
 def test_a_view_whose_levels_keep_multiplying_is_given_up_before_it_fills_the_store(launch):
     cluster = launch(workers=1, memory="256MiB")
-    paths = """WITH RECURSIVE r AS (SELECT 0 AS n, repeat('-', 100) AS path UNION ALL
+    paths = """WITH RECURSIVE r AS (SELECT 0 AS n, repeat('-', 4000) AS path UNION ALL
         SELECT b, path || b FROM r JOIN edges ON a = n) SELECT count(*) FROM r"""
     cluster.sql(*TABLES, "INSERT INTO edges SELECT i, i / 4, i % 4 FROM generate_series(0, 15) i WHERE i / 4 < i % 4")
     cluster.sql(

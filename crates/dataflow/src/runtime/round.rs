@@ -349,9 +349,12 @@ impl Rounds<'_> {
         self.overruns.iter().any(|(view, _)| is_involved(*view))
     }
 
-    /// A flow's update, unless it is stopped. It lacks any pending totals that are settled, which its task reads.
+    /// A flow's update, unless it is stopped or can give nothing. It lacks any pending totals that are settled, which its task reads.
     fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
-        if self.is_stopped(flow) {
+        // Such an operator gives nothing without a row in its first input, as in the spare levels of a recursion.
+        let follows_first = matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_) | Operator::Reduce(_));
+        let is_empty = |input| !delta.contains_key(&input) && self.state.trace(input).is_blank();
+        if self.is_stopped(flow) || follows_first && flow.inputs.len() > 1 && is_empty(flow.inputs[0]) {
             return None;
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();

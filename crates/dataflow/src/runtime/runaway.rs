@@ -6,27 +6,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::{RelationId, SqlState};
-use seamline_store::State;
+use seamline_store::{State, Trace};
 
 use super::view::View;
 
-/// A level of any size is allowed while it has no more rows than this for each row of the view's inputs.
+/// Levels of any size are allowed while none has more rows than this for each row of the view's inputs.
 const MAX_ROWS_PER_INPUT_ROW: u64 = 64;
 
-/// Refuses the unfinished and trailing views that have a level here which is beyond that, and larger than `memory_bytes`.
+/// Refuses the unfinished and trailing views with a level here that is beyond that, if their levels take more than `memory_bytes`.
 pub(super) fn refuse(views: &mut BTreeMap<RelationId, View>, state: &State, memory_bytes: u64) {
     for (&id, View { graph, build, .. }) in views {
         let Some(build) = build.as_mut().filter(|build| build.hopeless.is_none()) else { continue };
         let (own, upstream): (BTreeSet<_>, _) = graph.inputs_of_recursions().partition(|input| input.relation == id);
         let input_rows: u64 = upstream.into_iter().map(|input| state.trace(input).net_rows()).sum();
-        let mut levels = own.into_iter().map(|level| state.trace(level));
-        let is_many = |rows: u64| rows > input_rows.saturating_mul(MAX_ROWS_PER_INPUT_ROW);
-        if let Some(level) = levels.find(|level| is_many(level.stored_rows()) && level.unpacked_bytes() > memory_bytes)
-        {
+        let levels = Vec::from_iter(own.into_iter().map(|level| state.trace(level)));
+        let rows = levels.iter().map(Trace::stored_rows).max().unwrap_or(0);
+        // All levels of a trailing view grow at once, so it is their sum that counts.
+        let bytes: u64 = levels.iter().map(Trace::unpacked_bytes).sum();
+        if rows > input_rows.saturating_mul(MAX_ROWS_PER_INPUT_ROW) && bytes > memory_bytes {
             build.hopeless = Some(SqlState::REFUSED.error(format!(
-                "its recursive query may never end: one level has {} rows on one worker, from {input_rows} rows of input. If its \
-                 data has a cycle, bound the depth in WHERE, or write UNION and leave out any depth or path; or else raise --memory",
-                level.stored_rows()
+                "its recursive query may never end: one level has {rows} rows on one worker, from {input_rows} rows of input. If its \
+                 data has a cycle, bound the depth in WHERE, or write UNION and leave out any depth or path; or else raise --memory"
             )));
         }
     }
