@@ -19,31 +19,39 @@ CHAIN = "WITH RECURSIVE r AS (SELECT 0 AS n {} SELECT b FROM r JOIN edges ON a =
 
 #: Each defines `r`, with a column `n`. A node's parent has a lower id, and `edges` and `next` have cycles.
 WALKS = """
-    SELECT id AS n, id AS root FROM nodes WHERE parent IS NULL {union} SELECT c.id, root FROM nodes c JOIN r ON c.parent = n
-    SELECT id AS n, parent, 0 AS depth FROM nodes {union} SELECT n, p.parent, depth + 1 FROM r, nodes p WHERE p.id = r.parent
-    SELECT id AS n, name AS path, ARRAY[id] AS ids FROM nodes WHERE id < {few} {union} SELECT id, path || '/' || name, ids || id FROM r JOIN nodes ON parent = n
-    SELECT id AS n, share FROM nodes WHERE id < {few} UNION ALL SELECT id, r.share * c.share FROM nodes c JOIN r ON parent = n
-    SELECT {few} AS n UNION SELECT b FROM edges JOIN r ON a = n WHERE cost > {few} - 4
-    SELECT a AS first, b AS n FROM edges UNION SELECT first, b FROM r JOIN edges ON a = n
-    SELECT {few} AS n UNION SELECT CASE a WHEN n THEN b ELSE a END FROM r JOIN edges ON a = n OR b = n
-    SELECT {few} AS n UNION SELECT b FROM r JOIN (SELECT a, b FROM edges UNION ALL SELECT b, a FROM edges) e ON a = n
-    SELECT {few} AS n, 0 AS hops {union} SELECT b, hops + 1 FROM r JOIN edges ON a = n WHERE hops < 5
-    SELECT {few} AS n, 0 AS total UNION SELECT b, total + cost FROM r JOIN edges ON a = n AND total + cost < 12
-    SELECT {few} AS n, ARRAY[{few}] AS path UNION ALL SELECT b, path || b FROM r, edges WHERE a = n AND b <> ALL (path) AND cardinality(path) < 6
-    SELECT id AS n FROM nodes WHERE id < {few} UNION SELECT b FROM r LEFT JOIN edges ON a = n AND cost < 4
-    SELECT {few} AS n UNION SELECT b FROM r, edges e, nodes d WHERE a = n AND d.id = b AND d.name <> 'c'
-    SELECT {few} AS n UNION SELECT b FROM r JOIN edges ON a = n WHERE NOT EXISTS (SELECT FROM nodes WHERE id = b AND name = 'a')
-    SELECT {few} AS n UNION SELECT unnest(next) FROM r JOIN nodes ON id = n
-    SELECT {few} AS n UNION SELECT id FROM r JOIN nodes ON n = ANY (next)
-    SELECT {few} AS n, 0 AS hops UNION ALL SELECT unnest(next), hops + 1 FROM r JOIN nodes ON id = n WHERE hops < 4
-    SELECT {few} AS n UNION SELECT b FROM r JOIN edges ON n BETWEEN a AND a + cost / 3
-    SELECT {few} AS n UNION SELECT (SELECT min(b) FROM edges WHERE a = n) FROM r
-    SELECT {few} AS n UNION SELECT best FROM r JOIN (SELECT a, max(b) AS best FROM edges GROUP BY a) e ON a = n
-    SELECT {few} AS n UNION SELECT e.b FROM r, LATERAL (SELECT b FROM edges WHERE a = n ORDER BY cost, id LIMIT 1) e
-    SELECT id AS n FROM nodes WHERE id < {few} {union} SELECT DISTINCT parent / 2 FROM r JOIN nodes ON id = n WHERE parent >= 0
-    SELECT id AS n, 1::bigint AS place FROM nodes WHERE id < 3 {union} SELECT id, rank() OVER (PARTITION BY parent ORDER BY name) FROM r JOIN nodes ON parent = n
-    SELECT cost AS n FROM edges {union} SELECT n + 3 FROM r WHERE n < 30
-    SELECT cost AS n, cost::float8 AS x FROM edges UNION SELECT n * 3 % 7, n % 2 + 0.5 FROM r
+    SELECT id AS n, id AS root FROM nodes WHERE parent IS NULL {union} SELECT c.id, root FROM nodes c JOIN r ON
+        c.parent = n;
+    SELECT id AS n, parent, 0 AS depth FROM nodes {union} SELECT n, p.parent, depth + 1 FROM r, nodes p WHERE p.id =
+        r.parent;
+    SELECT id AS n, name AS path, ARRAY[id] AS ids FROM nodes WHERE id < {few} {union} SELECT id, path || '/' || name,
+        ids || id FROM r JOIN nodes ON parent = n;
+    SELECT id AS n, share FROM nodes WHERE id < {few} UNION ALL SELECT id, r.share * c.share FROM nodes c JOIN r ON
+        parent = n;
+    SELECT {few} AS n UNION SELECT b FROM edges JOIN r ON a = n WHERE cost > {few} - 4;
+    SELECT a AS first, b AS n FROM edges UNION SELECT first, b FROM r JOIN edges ON a = n;
+    SELECT {few} AS n UNION SELECT CASE a WHEN n THEN b ELSE a END FROM r JOIN edges ON a = n OR b = n;
+    SELECT {few} AS n UNION SELECT b FROM r JOIN (SELECT a, b FROM edges UNION ALL SELECT b, a FROM edges) e ON a = n;
+    SELECT {few} AS n, 0 AS hops {union} SELECT b, hops + 1 FROM r JOIN edges ON a = n WHERE hops < 5;
+    SELECT {few} AS n, 0 AS total UNION SELECT b, total + cost FROM r JOIN edges ON a = n AND total + cost < 12;
+    SELECT {few} AS n, ARRAY[{few}] AS path UNION ALL SELECT b, path || b FROM r, edges WHERE a = n AND b <> ALL
+        (path) AND cardinality(path) < 6;
+    SELECT id AS n FROM nodes WHERE id < {few} UNION SELECT b FROM r LEFT JOIN edges ON a = n AND cost < 4;
+    SELECT {few} AS n UNION SELECT b FROM r, edges e, nodes d WHERE a = n AND d.id = b AND d.name <> 'c';
+    SELECT {few} AS n UNION SELECT b FROM r JOIN edges ON a = n WHERE NOT EXISTS (SELECT FROM nodes WHERE id = b AND
+        name = 'a');
+    SELECT {few} AS n UNION SELECT unnest(next) FROM r JOIN nodes ON id = n;
+    SELECT {few} AS n UNION SELECT id FROM r JOIN nodes ON n = ANY (next);
+    SELECT {few} AS n, 0 AS hops UNION ALL SELECT unnest(next), hops + 1 FROM r JOIN nodes ON id = n WHERE hops < 4;
+    SELECT {few} AS n UNION SELECT b FROM r JOIN edges ON n BETWEEN a AND a + cost / 3;
+    SELECT {few} AS n UNION SELECT (SELECT min(b) FROM edges WHERE a = n) FROM r;
+    SELECT {few} AS n UNION SELECT best FROM r JOIN (SELECT a, max(b) AS best FROM edges GROUP BY a) e ON a = n;
+    SELECT {few} AS n UNION SELECT e.b FROM r, LATERAL (SELECT b FROM edges WHERE a = n ORDER BY cost, id LIMIT 1) e;
+    SELECT id AS n FROM nodes WHERE id < {few} {union} SELECT DISTINCT parent / 2 FROM r JOIN nodes ON id = n WHERE
+        parent >= 0;
+    SELECT id AS n, 1::bigint AS place FROM nodes WHERE id < 3 {union} SELECT id, rank() OVER (PARTITION BY parent
+        ORDER BY name) FROM r JOIN nodes ON parent = n;
+    SELECT cost AS n FROM edges {union} SELECT n + 3 FROM r WHERE n < 30;
+    SELECT cost AS n, cost::float8 AS x FROM edges UNION SELECT n * 3 % 7, n % 2 + 0.5 FROM r;
     SELECT {few} AS n UNION SELECT id FROM r JOIN nodes ON parent = n WHERE id > (SELECT avg(cost) FROM edges)
 """
 READERS = [
@@ -55,10 +63,11 @@ READERS = [
     "SELECT id, n FROM nodes LEFT JOIN r ON id = n",
     "SELECT n FROM r ORDER BY n DESC LIMIT 3",
     "SELECT count(*) FROM r x JOIN r y USING (n)",
-    ", s AS (SELECT n FROM r WHERE n < 9 UNION SELECT id FROM s JOIN nodes ON parent = s.n WHERE id IN (SELECT n + 1 FROM r)) SELECT * FROM s",
+    """, s AS (SELECT n FROM r WHERE n < 9 UNION SELECT id FROM s JOIN nodes ON parent = s.n
+        WHERE id IN (SELECT n + 1 FROM r)) SELECT * FROM s""",
 ]
-CORRELATED = """SELECT id, (WITH RECURSIVE r AS (SELECT d.id AS n UNION SELECT b FROM r JOIN edges ON a = n AND cost > d.id % 3)
-    SELECT count(*) FROM r) FROM nodes d"""
+CORRELATED = """SELECT id, (WITH RECURSIVE r AS (SELECT d.id AS n UNION
+    SELECT b FROM r JOIN edges ON a = n AND cost > d.id % 3) SELECT count(*) FROM r) FROM nodes d"""
 
 
 def draw_node(random, id):
@@ -92,7 +101,7 @@ def test_random_recursive_views_equal_postgres_under_changes_and_a_kill(oracle, 
     oracle.run(*TABLES, draw_rows(random, "nodes", range(NODES)), draw_rows(random, "edges", range(2 * NODES)))
     oracle.postgres.execute("SET jit = off; SET statement_timeout = '60s'")
     queries = [CORRELATED] * (seed % 2)
-    for walk in WALKS.strip().splitlines()[seed % 2 :: 2]:
+    for walk in WALKS.split(";")[seed % 2 :: 2]:
         walk = walk.strip().format(union=random.choice(["UNION", "UNION ALL"]), few=random.randrange(1, 8))
         queries.append(f"WITH RECURSIVE r AS ({walk}) {random.choice(READERS)}")
     views = {f"v{number}": query for number, query in enumerate(queries)}
