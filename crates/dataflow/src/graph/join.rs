@@ -8,23 +8,11 @@ use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_store::Layout;
 
 use super::index_candidate::Input;
-use super::lower::{Lowering, Stream};
-use super::recursion::Purpose;
+use super::lower::{Lowering, Part, Purpose, Stream};
 use super::rows_of;
 use crate::operator::{FilterProject, Join, Operator};
 use crate::output::Transform;
 use crate::scalar::Scalar;
-
-/// What a join does with the rows of one side.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Part {
-    /// It pairs those that match.
-    Matched,
-    /// It has a use for all, even for those whose key is NULL.
-    Kept,
-    /// It asks only whether a key has any, which is quick for any number unless it has to filter them.
-    Counted,
-}
 
 impl Lowering<'_> {
     /// A partitioned `join`.

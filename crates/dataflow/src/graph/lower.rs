@@ -14,7 +14,6 @@ use seamline_core::{RelationId, semantics};
 use seamline_store::{ArrangementId, Layout};
 
 use super::fingerprint::Wiring;
-use super::recursion::Unrolling;
 use super::{Contents, Fingerprint, Flow, Graph, Saltable, Truncatable, errors_of, rows_of};
 use crate::operator::{Compare, FilterProject, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
@@ -172,6 +171,35 @@ pub(super) enum Best {
     Winners(Stream),
     /// A few rows among which those are.
     Shortlist(Stream),
+}
+
+/// What a join does with the rows of one side.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Part {
+    /// It pairs those that match.
+    Matched,
+    /// It has a use for all, even for those whose key is NULL.
+    Kept,
+    /// It asks only whether a key has any, which is quick for any number unless it has to filter them.
+    Counted,
+}
+
+/// What the lowering of a step needs.
+pub(super) struct Unrolling {
+    /// The level that it reads.
+    pub work_table: Stream,
+    /// The arrangements that earlier levels have had made.
+    pub inputs: Vec<(Purpose, (ArrangementId, FilterProject))>,
+}
+
+/// What an arrangement is for.
+#[derive(PartialEq)]
+pub(super) enum Purpose {
+    /// The side of a join: the branches of its rows, its key, and what the join does with them.
+    Side(Vec<(usize, Vec<Transform>)>, Vec<usize>, Part),
+    /// The counts with which a join is checked for overflow: that join, which of its inputs, and that input. Two joins share none
+    /// even if they come to read one index, as the view's state must not depend on how its index candidates are met.
+    BucketCounts(Plan, usize, ArrangementId),
 }
 
 pub(super) struct Lowering<'a> {

@@ -17,8 +17,7 @@ use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking};
 
 use super::errors_of;
 use super::index_candidate::Input;
-use super::lower::{Lowering, Stream};
-use super::recursion::Purpose;
+use super::lower::{Lowering, Purpose, Stream};
 use crate::operator::{Operator, Reading};
 use crate::output::{Measure, Transform};
 

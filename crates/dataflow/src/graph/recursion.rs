@@ -20,29 +20,10 @@ use seamline_core::plan::{Plan, Recursion};
 use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
-use super::join::Part;
-use super::lower::{Lowering, Stream};
+use super::lower::{Lowering, Purpose, Stream, Unrolling};
 use super::{ERRORS, Graph, errors_of};
 use crate::operator::Reading;
 use crate::output::{Sink, Transform};
-
-/// What the lowering of a step needs.
-pub(super) struct Unrolling {
-    /// The level that it reads.
-    work_table: Stream,
-    /// The arrangements that earlier levels have had made.
-    inputs: Vec<(Purpose, Input)>,
-}
-
-/// What an arrangement is for.
-#[derive(PartialEq)]
-pub(super) enum Purpose {
-    /// The side of a join: the branches of its rows, its key, and what the join does with them.
-    Side(Vec<(usize, Vec<Transform>)>, Vec<usize>, Part),
-    /// The counts with which a join is checked for overflow: that join, which of its inputs, and that input. Two joins share none
-    /// even if they come to read one index, as the view's state must not depend on how its index candidates are met.
-    BucketCounts(Plan, usize, ArrangementId),
-}
 
 fn is_alarm(sink: &Sink) -> bool {
     matches!(sink.transforms.last(), Some(Transform::TooDeep(_)))

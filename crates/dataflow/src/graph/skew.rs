@@ -19,8 +19,7 @@ use seamline_core::skew::{Deal, Reader, Salting, Site};
 use seamline_store::Layout;
 
 use super::index_candidate::Input;
-use super::join::Part;
-use super::lower::{Lowering, Stream, Top};
+use super::lower::{Lowering, Part, Stream, Top};
 use super::{Saltable, rows_of};
 use crate::operator::FilterProject;
 use crate::output::Transform;
