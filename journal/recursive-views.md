@@ -23,14 +23,36 @@ computes, level by level, so a step may have `DISTINCT`, a window or a subquery.
 - **Enough levels.** A fixed 128 would cost each view what the last rows below cost. So a view starts with 16, and is built again in a shadow with twice as many once three quarters are in use.
   Rows beyond the last level are an error, so the view is never silently short. `CREATE` and reads wait while that error is one that more levels will mend.
 - **Weights wrap.** Under `UNION ALL`, a cycle that doubles its rows has weights of 0 from the 64th level on, and would seem to have converged. Each level's join keeps its check for overflow, which catches that.
-- **Wrong guess: the last level stops a view that doesn't converge.** With a path in its rows and a cycle that branches, 60 edges had filled 4 GB after a minute, and were nowhere near the 16th level's end. `runtime/runaway` now refuses it.
+- **Wrong guess: the last level stops a view that doesn't converge.** With a path in its rows and a cycle that branches, two views of 60 edges had filled 4 GB after a minute, and were still growing. `runtime/runaway` now refuses it.
   A first rule looked at the size of one level, and hadn't fired at 2.2 GB with 256 MiB of memory: the levels of a trailing view seem to grow all at once. It goes by their sum.
 - **Rounds.** An epoch ran all rounds of the deepest view as soon as any table that a view reads had changed. It now ends once no later round reads anything that has changed.
   A join or a `Reduce` whose first input is empty is skipped.
 
 ## Figures
 
-FIGURES
+All are of the `dev` build (`opt-level = 1`), with two workers of two threads, on a machine with a load of 70 to 170, one run each. So processor times say more than wall times.
+No release build has been timed: `SEAMLINE=target/release/seamline python tests/recursion_speed.py` on a quiet machine does that.
+
+| 3M rows | levels | PostgreSQL 15, s | ready, s | its processor s | one changed row, ms | its processor ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| tree, 7 deep | 16 | 5.5 | 0.7 | 2.0 | 17 | 24 |
+| tree, 22 deep | 32 | 12.0 | 5.0 | 2.9 | 71 | 29 |
+| forest, 60 deep | 128 | 20.6 | 19.4 | 10.2 | 170 | 111 |
+| reachability among 1M nodes, with cycles | 32 | 51.5 | 5.6 | 5.0 | 39 | 46 |
+
+The goals were three times PostgreSQL's time plus a second, which all meet, and 50 ms for a change. By processor time, that holds up to 32 levels, and **not for the forest**.
+
+What levels cost by themselves shows on a chain of a few rows, in processor time. A statement takes 13 ms with no recursive view. Each pair is before and after the two changes to rounds;
+the earlier end of rounds shows in the last column, and the skipping of empty levels in the one before.
+
+| chain | levels | ready, s | a new edge, ms | a row of an unrelated table, ms |
+| --- | --- | --- | --- | --- |
+| 10, `UNION ALL` | 16 | 0.2 | 31, 34 | 19, 20 |
+| 22, `UNION` | 32 | 1.2 | 75, 33 | 34, 13 |
+| 45, `UNION ALL` | 64 | 1.7 | 85, 38 | 33, 11 |
+| 45, `UNION` | 64 | 3.3 | 167, 70 | 51, 10 |
+| 100, `UNION ALL` | 128 | 5.0 | 150, 92 | 56, 16 |
+| 100, `UNION` | 128 | 13.9 | 377, 158 | 71, 20 |
 
 ## What stands in the way
 
@@ -42,7 +64,9 @@ FIGURES
 ## Not tested, and risks
 
 - The simulation has no recursive view and no planted mistake for one, as its model has no recursion. The two changes to `runtime/round` affect all views.
-- Subscribers and sinks of a view while it gets more levels; `now()` in a step; more than three workers.
+- Sinks of a view while it gets more levels, and more than three workers. Tried once by hand, with no test: `now()` in a step, `CREATE OR REPLACE`, a restart of all nodes, and a subscriber.
+  That went on through a timely rebuild, and ended with `55S02` when the depth jumped.
+- The levels' check for overflow lowers a join's limit from 2^48 rows by the number of levels, to 2^41 at the least.
 - A step that multiplies its rows by `unnest` alone, without a join, stores no level. `runaway` doesn't see it, and it trails for as long as the budgets let it.
 - Under `UNION`, of equal values that look different (`1.0` and `1.00`) in one level, a view shows the least and a read the first. `VERIFY` can report that.
 - Hot keys are not salted in a step's joins.

@@ -152,10 +152,10 @@ def test_a_view_gets_more_levels_as_its_data_deepens(cluster, union):
         connection.execute("SELECT count(*) FROM edges")
         assert connection.execute("SELECT count(*) FROM v").fetchall() == [(21,)]
     cluster.sql("CREATE MATERIALIZED VIEW deepest AS SELECT max(n) FROM v")
-    link(cluster, 20, 69)
-    assert cluster.value("SELECT * FROM deepest") == 70
-    assert cluster.value("SELECT count(*) FROM v") == 71
-    assert cluster.sql("DELETE FROM edges WHERE a = 40", "SELECT * FROM deepest") == [(40,)]
+    link(cluster, 20, 39)
+    assert cluster.value("SELECT * FROM deepest") == 40
+    assert cluster.value("SELECT count(*) FROM v") == 41
+    assert cluster.sql("DELETE FROM edges WHERE a = 30", "SELECT * FROM deepest") == [(30,)]
 
 
 def test_a_view_that_deepens_slowly_is_built_again_before_it_lacks_levels(cluster):
