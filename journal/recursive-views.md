@@ -63,6 +63,9 @@ the earlier end of rounds shows in the last column, and the skipping of empty le
 
 ## Not tested, and risks
 
+- **`cargo test --test seeds` has not been run, and will probably fail.** Seeds 0..60 and 6500000..6500020 pass, but the latter no longer reach `SlowWorkerLeftOut`, which that test wants and which they
+  reached just once before. The likely cause is the new timing of the two changes to `runtime/round`. No row depends on those, so they can be reverted alone.
+- No other Rust test has been run either; they pass `clippy`. Of the Python tests, those of recursion (four random seeds), joins, pending totals, formats and documents have been.
 - The simulation has no recursive view and no planted mistake for one, as its model has no recursion. The two changes to `runtime/round` affect all views.
 - Sinks of a view while it gets more levels, and more than three workers. Tried once by hand, with no test: `now()` in a step, `CREATE OR REPLACE`, a restart of all nodes, and a subscriber.
   That went on through a timely rebuild, and ended with `55S02` when the depth jumped.
