@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
 use super::limits::{self, SHRINK};
+use super::offload::StoredLayer;
 use super::walk::Walk;
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
@@ -91,6 +92,9 @@ pub(crate) struct Stepped {
     /// catch-up is over.
     pub chunked: Vec<(Partition, Option<Cursor>)>,
     pub pieces: Vec<Piece>,
+    /// The rest of its output, which a scanner has [stored](super::offload), once the owner has adopted that.
+    #[serde(skip)]
+    pub layers: Vec<StoredLayer>,
     /// Those formed by scanning.
     pub pairs: u64,
     pub time: Duration,
@@ -116,7 +120,8 @@ impl Stepped {
 
     pub fn work(&self) -> Work {
         let rows = self.reached.iter().map(|(.., rows)| rows).sum();
-        Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).sum() }
+        let stored = self.layers.iter().map(|(.., layer)| layer.bytes_in_bucket());
+        Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).chain(stored).sum() }
     }
 }
 

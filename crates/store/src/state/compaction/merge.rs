@@ -81,17 +81,18 @@ impl Slice {
         [start..cut.clone(), cut.clone()..end.clone()]
     }
 
-    /// Swaps its segments for what they were written as.
-    pub fn install(self, runs: &mut Runs, [output, remainder]: [Option<Run>; 2]) {
+    /// Swaps its segments for what they were `written` as: the output, in any number of runs, and then the remainder.
+    pub fn install(self, runs: &mut Runs, mut written: Vec<Option<Run>>) {
+        let remainder = written.pop().flatten();
         for (run, count) in self.taken {
             let place = runs.stored.iter().position(|other| Arc::ptr_eq(other, &run)).expect("a run in one merge");
             runs.stored.splice(place..=place, run.slice(count..run.entries.len()));
         }
         let place = runs.merges.iter().position(|merge| merge.id() == self.merge).expect("a merge that is claimed");
         let merge = &mut runs.merges[place];
-        if let Some(mut output) = output {
-            let is_only_slice = merge.output.is_none() && self.end.is_none();
-            output.layer = (!is_only_slice).then(|| *merge.output.get_or_insert(output.layer()));
+        let is_only_run = merge.output.is_none() && self.end.is_none() && written.len() == 1;
+        for mut output in written.into_iter().flatten() {
+            output.layer = (!is_only_run).then(|| *merge.output.get_or_insert(output.layer()));
             runs.stored.push(Arc::new(output));
         }
         runs.stored.extend(remainder.map(|run| Arc::new(Run { layer: Some(self.merge), ..run })));
