@@ -170,8 +170,9 @@ async fn step_at(host: &Host, step: Step, remote: Option<Remote>) -> Result<Step
             .ok()
             .map(Ok)
     });
+    let nothing_done = Ok(Stepped { page_rows: step.page_rows, ..Stepped::default() });
     let (delay, here) = match &remote.lent {
-        Some((_, takeovers)) => (HEDGE_STORING_AFTER, takeovers.run(&step, here).boxed()),
+        Some((_, takeovers)) => (HEDGE_STORING_AFTER, takeovers.run(here).map(|it| it.unwrap_or(nothing_done)).boxed()),
         None => (HEDGE_AFTER, here.boxed()),
     };
     hedge(remote.is_hedged.then_some(delay), there, here).await

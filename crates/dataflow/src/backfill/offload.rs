@@ -14,7 +14,7 @@ use seamline_store::{ArrangementId, BorrowedRuns, Layout, Lent, Loan, Merger, Ru
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
-use super::step::{Step, Stepped};
+use super::step::Stepped;
 use crate::exchange::{Piece, Place};
 use crate::request::{Ask, Reply};
 use crate::{Caller, Host, Request, Tuning};
@@ -99,16 +99,16 @@ impl Takeovers {
         Self { slots: Semaphore::new(slots), finished: Notify::new() }
     }
 
-    /// Runs a `step` `here`, once it has a slot. If another is finished here first, it does nothing, and so is dealt anew.
-    pub async fn run(&self, step: &Step, here: impl Future<Output = Result<Stepped>>) -> Result<Stepped> {
+    /// Runs a step `here`, once it has a slot. If another is finished here first, it gives none, and the step is to be dealt anew.
+    pub async fn run<T>(&self, here: impl Future<Output = T>) -> Option<T> {
         let _slot = tokio::select! {
             biased;
-            () = self.finished.notified() => return Ok(Stepped { page_rows: step.page_rows, ..Stepped::default() }),
+            () = self.finished.notified() => return None,
             slot = self.slots.acquire() => slot,
         };
         let stepped = here.await;
         self.finished.notify_waiters();
-        stepped
+        Some(stepped)
     }
 }
 
@@ -125,4 +125,21 @@ pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: &Scanner) -> Merger {
         };
         merge.boxed()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_owner_takes_over_a_few_steps_of_lost_scanners_and_gives_the_rest_back() {
+        let takeovers = Takeovers::new(3);
+        let step = |seconds| takeovers.run(tokio::time::sleep(Duration::from_secs(seconds)));
+        assert_eq!(join_all((1..100).map(step)).await.into_iter().flatten().count(), 3);
+        assert!(step(1).await.is_some());
+    }
 }

@@ -388,7 +388,7 @@ impl Scheduler {
     }
 
     /// Those that may be given work.
-    fn scanners(&self) -> impl Iterator<Item = &Scanner> {
+    fn scanners(&self) -> impl Iterator<Item = &Scanner> + Clone {
         self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner))
     }
 
@@ -517,7 +517,8 @@ impl Scheduler {
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
     fn part_count(&self) -> usize {
-        (self.host.threads * (self.others.len() + 1)).min(MAX_PARTS)
+        let lent: usize = self.scanners().map(|scanner| scanner.threads).sum();
+        (self.host.threads * (self.others.len() + 1)).max(lent).min(MAX_PARTS)
     }
 
     /// Starts one step, or several as a shared scan.
@@ -536,12 +537,12 @@ impl Scheduler {
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
         let is_hedged = build.placement != Placement::Other;
         let remote = |scanner| Remote { caller: self.caller.clone(), scanner, is_hedged, lent: None };
-        // The parts of a split step may be thrown away, and so bring their rows back.
-        let lent = (scanner.is_some() && !is_split).then(|| {
+        let lent = scanner.is_some().then(|| {
             let (layouts, workers) = (views[view].graph.layouts.clone(), self.others.len() + 1);
             (Lender { writer: state.run_writer(), layouts, workers }, self.takeovers.clone())
         });
-        let other = scanner.clone().or(other).map(|scanner| Remote { lent, ..remote(scanner) });
+        let at = |scanner| Remote { lent: lent.clone(), ..remote(scanner) };
+        let other = scanner.clone().or(other).map(at);
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
         // Ranks shift as views finish, and ids don't.
         let place = self.urgent_place(views, *view).map_or(view.0 | 1 << 31, |(awaited, _)| awaited.0);
@@ -551,9 +552,15 @@ impl Scheduler {
         let results = if steps.len() > 1 {
             start_shared_scan(&host, steps)
         } else if is_split {
-            let helpers = self.others.iter().map(|other| Some(remote(other.clone())));
-            let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
-            let (places, step) = (places.take(self.part_count()).collect(), steps.remove(0));
+            let places: Vec<_> = if let Some(first) = &scanner {
+                let in_turn = self.scanners().cycle().skip_while(|scanner| scanner.address != first.address);
+                in_turn.map(|scanner| Some(at(scanner.clone()))).take(self.part_count()).collect()
+            } else {
+                let helpers = self.others.iter().map(|other| Some(remote(other.clone())));
+                let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
+                places.take(self.part_count()).collect()
+            };
+            let step = steps.remove(0);
             vec![run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()]
         } else {
             vec![start_step(&host, steps.remove(0), other)]
