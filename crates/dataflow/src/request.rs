@@ -18,7 +18,7 @@ use seamline_store::{ArrangementId, BorrowedRuns, History, MergePart, hedge, ret
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::backfill::offload::{Lender, StoreOrder, StoredOutput, Takeovers};
+use crate::backfill::offload::{self, Lender, StoreOrder, StoredOutput, Takeovers};
 use crate::backfill::shared_scan;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
@@ -124,8 +124,8 @@ async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
         Ask::Step(step, order) => {
             let lent = host.in_background();
             let work = async move {
-                let mut stepped = step.run(&lent).await?;
-                let Some(order) = order else { return Ok(Reply::Stepped(stepped, None)) };
+                let Some(order) = order else { return Ok(Reply::Stepped(step.run(&lent).await?, None)) };
+                let mut stepped = offload::run_for_a_layer(&lent, step).await?;
                 let stored = order.fill(&lent, &mut stepped).await?;
                 Ok(Reply::Stepped(stepped, stored))
             };

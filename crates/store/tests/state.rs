@@ -656,7 +656,7 @@ async fn a_borrower_writes_only_the_objects_that_it_was_lent_and_their_owner_hol
 
 #[tokio::test(start_paused = true)]
 async fn other_workers_merge_the_layers_of_a_scan_in_parts_and_the_owner_does_if_they_fail_or_hang() {
-    for trouble in ["none", "fails", "hangs"] {
+    for (trouble, is_finished_soon) in [("none", false), ("none", true), ("fails", false), ("hangs", false)] {
         let bucket = Bucket::new(Arc::new(InMemory::new()));
         let [theirs, ours] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
         let (mut sender, mut owner) = (worker_in(&theirs, Generation(1), 0), worker_in(&ours, Generation(1), 1));
@@ -687,6 +687,9 @@ async fn other_workers_merge_the_layers_of_a_scan_in_parts_and_the_owner_does_if
             layers.push(sender.deliver(stored, true));
         }
         owner.receive(ID, Epoch(1), layers, 30);
+        if is_finished_soon {
+            owner.set_unfinished(BTreeSet::new());
+        }
         owner.seal(false);
         tokio::time::sleep(Duration::from_secs(120)).await;
 

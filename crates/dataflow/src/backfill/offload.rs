@@ -6,15 +6,18 @@
 //!
 //! Output that fits the frames comes back as rows, for the owner to add up with that of other steps.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use seamline_core::{Result, Scanner, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, BorrowedRuns, Layout, Lent, Loan, Merger, RunWriter, Trace};
+use seamline_core::{Partition, Result, Scanner, SqlState, WorkerIndex};
+use seamline_store::{ArrangementId, BorrowedRuns, Key, Layout, Lent, Loan, Merger, RunWriter, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
-use super::step::Stepped;
+use super::limits::{ENOUGH_TIME, enough_bytes};
+use super::step::{Leg, Step, Stepped};
 use crate::exchange::{Piece, Place};
 use crate::request::{Ask, Reply};
 use crate::{Caller, Host, Request, Tuning};
@@ -67,6 +70,52 @@ impl Lender {
         tracing::debug!(name: "stored elsewhere", "adopted the output that a scanner has stored");
         Ok(layers.map(|((receiver, id), layer)| (receiver, id, layer)).collect())
     }
+}
+
+/// Runs a step, and goes on with what it has left until the output is worth a layer, or the time is up.
+///
+/// A step ends once it holds a 64th of the memory, which may be a tenth of that when packed. An owner gathers many such outputs into
+/// one shipment. Stored one by one, they would make so many layers that all had to be merged again.
+pub(crate) async fn run_for_a_layer(host: &Host, mut step: Step) -> Result<Stepped> {
+    let mut whole = step.run(host).await?;
+    let mut reached = whole.reached.clone();
+    while whole.time < ENOUGH_TIME
+        && whole.work().bytes < enough_bytes(&host.tuning)
+        && let Some(rest) = rest_of(&step, &reached)
+    {
+        step = Step { page_rows: whole.page_rows.min(host.tuning.batch_rows), ..rest };
+        let next = Step { pairs_left: step.pairs_left.saturating_sub(whole.pairs), ..step.clone() }.run(host).await?;
+        tracing::trace!(name: "went on elsewhere", "went on with a step");
+        // One that would begin a chunked catch-up has reached nothing, and the owner's next step will find the same.
+        reached.clone_from(&next.reached);
+        whole.reached.extend(next.reached);
+        whole.pieces.extend(next.pieces);
+        (whole.pairs, whole.time) = (whole.pairs + next.pairs, whole.time + next.time);
+    }
+    Ok(whole)
+}
+
+/// What is left of a `step` that has `reached` so far, if it has scanned anything and may scan more. It is as of the
+/// same epoch, so the partitions that have been reached have nothing more to catch up on.
+fn rest_of(step: &Step, reached: &[(Partition, Range<Key>, u64)]) -> Option<Step> {
+    let rows: u64 = reached.iter().map(|(.., rows)| rows).sum();
+    let max_rows = step.max_rows.saturating_sub(rows as usize);
+    if rows == 0 || max_rows == 0 || step.stop.is_some() {
+        return None;
+    }
+    let positions = BTreeMap::from_iter(reached.iter().map(|(partition, scanned, _)| (*partition, &scanned.end)));
+    let mut legs = Vec::new();
+    for leg in &step.legs {
+        // Partitions are taken in order.
+        let (begun, others) = leg.uncovered.split_at(leg.uncovered.partition_point(|it| positions.contains_key(&it.0)));
+        let begun =
+            begun.iter().map(|(partition, range)| (*partition, positions[partition].clone()..range.end.clone()));
+        let uncovered = Vec::from_iter(begun.skip_while(|(_, range)| range.is_empty()));
+        legs.push(Leg { uncovered, backlogs: leg.backlogs.iter().map(Trace::blank).collect(), chunked_catch_up: None });
+        legs.push(Leg { uncovered: others.to_vec(), ..leg.clone() });
+    }
+    legs.retain(|leg| !leg.uncovered.is_empty());
+    (!legs.is_empty()).then(|| Step { legs, max_rows, ..step.clone() })
 }
 
 impl StoreOrder {

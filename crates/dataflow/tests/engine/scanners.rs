@@ -17,10 +17,10 @@ fn scanner(host: usize, threads: usize) -> Scanner {
     Scanner { name: format!("s{host}"), address, threads }
 }
 
-/// Two workers whose frames take next to no output, and a table of 2,000 rows.
+/// Two workers whose frames take no output, and a table of 2,000 rows.
 async fn loaded(seed: u64, partitions: usize) -> (Cluster, RelationId) {
     let mut cluster = Cluster::start(seed, 2, partitions).await;
-    (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows) = (1_000, 40);
+    (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows) = (16, 40);
     cluster.restart(2).await;
     let table = cluster.create_table(2, &[0]);
     cluster.put(table, (0..2_000).map(|key| (vec![Some(key), Some(key * 7 % 500)], false)).collect());

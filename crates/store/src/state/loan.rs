@@ -172,7 +172,7 @@ impl RunWriter {
 }
 
 impl State {
-    /// Says who is to do the large merges of [unfinished](Self::set_unfinished) views. With nobody, this worker does.
+    /// Says who is to do the large merges of [unfinished](Self::set_unfinished) views, and of the layers that their scans have left. With nobody, this worker does.
     pub fn set_mergers(&mut self, mergers: Vec<Merger>) {
         *self.shared.mergers.lock() = mergers;
     }

@@ -39,6 +39,8 @@ pub(super) struct Slice {
     pub is_truncated: bool,
     /// Whether its merge only copies one layer to another object.
     pub is_move: bool,
+    /// Whether it merges a backfill's output.
+    pub is_of_backfill: bool,
     /// Each input run that it takes segments from, with how many.
     taken: Vec<(Arc<Run>, usize)>,
     /// All of the inputs' rows below this are in those segments. None if the segments are all that is left.
@@ -66,7 +68,8 @@ impl Slice {
         let end = starts.pop().map(|Reverse((start, _))| start.clone());
         let taken = inputs.into_iter().cloned().zip(counts).filter(|(_, count)| *count > 0).collect();
         let (is_truncated, is_move) = (runs.is_truncated, merge.inputs.len() == 1);
-        Some(Self { merge: id, is_probed: true, is_truncated, is_move, taken, end })
+        let is_of_backfill = merge.inputs.iter().any(|layer| runs.received.left_over.contains(layer));
+        Some(Self { merge: id, is_probed: true, is_truncated, is_move, is_of_backfill, taken, end })
     }
 
     /// The segments that it takes.

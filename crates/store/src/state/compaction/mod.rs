@@ -22,7 +22,7 @@ use self::merge::Slice;
 use self::policy::Census;
 pub(super) use self::policy::Use;
 use super::writer::{Errand, Input};
-use super::{Arrangement, Runs, Shared, loan};
+use super::{Arrangement, Merger, Runs, Shared, loan};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
 use crate::{Cut, Key, Store, Trace, hedge};
 
@@ -78,7 +78,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
                 let Slice { is_probed, is_truncated, .. } = *slice;
                 slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed, is_truncated })
             });
-            match write(&shared, lane, store, Vec::from_iter(parts)).await {
+            let may_lend = lane == Lane::Unfinished || lane == Lane::Large && slices[0].is_of_backfill;
+            let mergers = if may_lend { shared.mergers.lock().clone() } else { Vec::new() };
+            match write(&shared, lane, store, Vec::from_iter(parts), &mergers).await {
                 Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
                 written => {
                     for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?) {
@@ -99,12 +101,13 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     Ok(())
 }
 
-/// Writes some slices, and gives the runs of each. Other workers do those of unfinished views, if there are any and they answer in time.
+/// Writes some slices, and gives the runs of each. The `mergers` do that, if there are any and they answer in time.
 async fn write(
     shared: &Arc<Shared>,
     lane: Lane,
     store: &Store,
     slices: Vec<[Input; 2]>,
+    mergers: &[Merger],
 ) -> Result<Vec<Vec<Option<Run>>>> {
     let here = async {
         prefetch(store, &Vec::from_iter(slices.iter().map(|[output, _]| output.trace.clone()))).await;
@@ -112,10 +115,9 @@ async fn write(
         let written = shared.objects.write_ranges(store, slices.concat(), errand).await?;
         Ok(written.chunks(2).map(<[_]>::to_vec).collect())
     };
-    let mergers = if lane == Lane::Unfinished { shared.mergers.lock().clone() } else { Vec::new() };
     let ([slice], false) = (&slices[..], mergers.is_empty()) else { return here.await };
     let there = async {
-        let merged = loan::merge_at(&mergers, shared, store, slice).await;
+        let merged = loan::merge_at(mergers, shared, store, slice).await;
         let runs =
             merged.inspect_err(|error| tracing::warn!(%error, "a merge failed elsewhere, and is done here")).ok()?;
         tracing::debug!(name: "merged elsewhere", bytes = slice[0].trace.bytes_in_bucket(), "adopted a slice of a merge");
