@@ -56,12 +56,21 @@ That run showed two faults, which changes 5 and 6 answer.
   and the next stage took 3.1 ms for a partition where it had taken 0.7 to 1.2. The owners' share looked good only because the builders did needless work.
 - *Work had moved past the end.* In the 2 s after `joined` was ready its owners spent 2.0 s, where they had spent 0.1. We took that for the merge of its result's many layers.
 
-@@FINAL@@
+With all six changes there is only one run, of a debug build, whose times are about twice as long. Changes 5 and 6 came together, and the first four did too, so each one's own gain is unknown.
+
+| | no builders | owners + builders | share | owners in the next 2 s: without builders, with |
+| --- | --: | --: | --: | --: |
+| groups | 3.9 | 1.21 + 5.79 | 17% | 0.08, 0.30 |
+| maxima | 9.4 | 2.21 + 9.92 | 18% | 1.79, 0.67 |
+| joined | 7.2 | 2.75 + 8.42 | 25% | 0.10, 0.18 |
+| counted | 5.6 | 3.73 + 6.12 | 38% | 0.08, 0.23 |
+
+So the owners spend 24 to 38% of what they did alone for three of the views, and 66% for `counted`, which misses the aim. Why its owners keep so much was not traced; in the release runs most of it was steps of their own.
 
 ## What stands in the way
 
-- **The work grows when it is spread.** With builders, all processes together took 1.6 to 2.4 times the time without. Builders fetch their input, which an owner has in memory, and each step of an aggregate puts out all the groups that it has met.
-  Four times the cores can give 2.5 times the speed only if that factor is under 1.6.
+- **The work grows when it is spread.** With builders, all processes together took 1.3 to 1.8 times the time without, in the last run. Builders fetch their input, which an owner has in memory, and each step of an aggregate puts out all the groups that it has met.
+  Four times the cores can give 2.5 times the speed only if that factor is under 1.6, which it was for `maxima` and `joined`.
 - **Owners fetch all that is stored,** now their own share too: 0.1 to 0.5 s of the figures above, mostly in the kernel.
 - **An idle owner takes steps.** In a long scan it does a quarter of them with a quarter of the cores, so its share stays a little over a quarter unless live changes keep it busy.
 - **An owner has one step for each of its partitions, and one that is split into 16 parts.** Among 120 owners that is 23 at once. It also has one slice of a merge under way at a time.
@@ -74,4 +83,5 @@ That run showed two faults, which changes 5 and 6 answer.
 
 The simulation's seeds from 1,000,000 have a scanner. In the first 200 it stored 1,070 steps, went on with 511, and merged 1,230 slices, and `tools/simulation/tests/seeds.rs` requires each to happen.
 
-@@MISTAKE@@
+The planted mistake `adopted_objects_not_held` has the owner let go of the names as it adopts the runs. Seeds 1000007 and 1000008 caught it: an object goes while the latest commit names it.
+`tests/capacity/test_builders.py` kills a builder after it has stored rows, and compares the views with a model once every cache has been wiped.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use seamline_core::cluster::Sample;
 use seamline_core::memory::Headroom;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
-use seamline_store::{ArrangementId, BorrowedRuns, History, MergePart, hedge, retry};
+use seamline_store::{ArrangementId, BorrowedRuns, History, MergePart, Merger, hedge, retry};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -192,6 +192,21 @@ impl Remote {
         };
         Ok(Stepped { layers, scanner: Some(self.scanner.name.clone()), ..stepped })
     }
+}
+
+/// Sends parts of merges to a `scanner`.
+pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: &Scanner) -> Merger {
+    let address = scanner.address.clone();
+    Arc::new(move |part| {
+        let (caller, address) = (caller.clone(), address.clone());
+        let merge = async move {
+            match caller.call(&address, Request(Ask::Merge(part))).await?.0 {
+                Reply::Merged(runs) => Ok(runs),
+                _ => Err(SqlState::INTERNAL.error("the wrong reply to a merge")),
+            }
+        };
+        merge.boxed()
+    })
 }
 
 impl fmt::Debug for Request {

@@ -1,4 +1,4 @@
-//! What a [`Scanner`] does with a step's output: it sorts and stores that itself, and gives the owner only pointers.
+//! What a [scanner](seamline_core::Scanner) does with a step's output: it sorts and stores that itself, and gives the owner only pointers.
 //!
 //! The objects are [lent](seamline_store::Loan) by the owner, and are the owner's once it has adopted them. From there on they are
 //! like the layers of a [shipment](crate::runtime::shipment) that the owner has stored, and go with the next one. So a step's output
@@ -10,17 +10,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use seamline_core::{Partition, Result, Scanner, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, BorrowedRuns, Key, Layout, Lent, Loan, Merger, RunWriter, Trace};
+use seamline_core::{Partition, Result, WorkerIndex};
+use seamline_store::{ArrangementId, BorrowedRuns, Key, Layout, Lent, Loan, RunWriter, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
 use super::limits::{ENOUGH_TIME, enough_bytes};
 use super::step::{Leg, Step, Stepped};
 use crate::exchange::{Piece, Place};
-use crate::request::{Ask, Reply};
-use crate::{Caller, Host, Request, Tuning};
+use crate::{Host, Tuning};
 
 /// The object names that are lent for a step. Half a second's output fills about so many, and the collector has to ask for each.
 const NAMES_PER_STEP: u64 = 4;
@@ -159,21 +157,6 @@ impl Takeovers {
         self.finished.notify_waiters();
         Some(stepped)
     }
-}
-
-/// Sends parts of merges to a `scanner`.
-pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: &Scanner) -> Merger {
-    let address = scanner.address.clone();
-    Arc::new(move |part| {
-        let (caller, address) = (caller.clone(), address.clone());
-        let merge = async move {
-            match caller.call(&address, Request(Ask::Merge(part))).await?.0 {
-                Reply::Merged(runs) => Ok(runs),
-                _ => Err(SqlState::INTERNAL.error("the wrong reply to a merge")),
-            }
-        };
-        merge.boxed()
-    })
 }
 
 #[cfg(test)]

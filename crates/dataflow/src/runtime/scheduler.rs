@@ -10,7 +10,7 @@
 //! cluster or a late commit; and the [`OutputQueues`], which are bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads. It also
-//! [stores](offload) its steps' output, and merges what owners have received. A step that takes long on a scanner is also run by its
+//! [stores](crate::backfill::offload) its steps' output, and merges what owners have received. A step that takes long on a scanner is also run by its
 //! owner, and a scanner that loses that race gets no work for a while.
 
 use std::cmp::Reverse;
@@ -27,7 +27,7 @@ use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
 
-use crate::backfill::offload::{self, Lender, Takeovers};
+use crate::backfill::offload::{Lender, Takeovers};
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, CatchUp, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
@@ -35,7 +35,7 @@ use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::output::Transform;
-use crate::request::{Remote, start_shared_scan, start_step};
+use crate::request::{Remote, merger, start_shared_scan, start_step};
 use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
 use crate::runtime::{companions, split};
@@ -142,7 +142,7 @@ impl Scheduler {
         let shipped = views.values_mut().filter(|view| view.backfills().all(|(_, it)| it.output().is_none()));
         shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
-        state.set_mergers(self.scanners().map(|scanner| offload::merger(self.caller.clone(), scanner)).collect());
+        state.set_mergers(self.scanners().map(|scanner| merger(self.caller.clone(), scanner)).collect());
     }
 
     /// Starts as many steps as it may. The `state` must be as the last epoch has left it.
