@@ -65,7 +65,8 @@ With all six changes there is only one run, of a debug build, whose times are ab
 | joined | 7.2 | 2.75 + 8.42 | 25% | 0.10, 0.18 |
 | counted | 5.6 | 3.73 + 6.12 | 38% | 0.08, 0.23 |
 
-So the owners spend 24 to 38% of what they did alone for three of the views, and 66% for `counted`, which misses the aim. Why its owners keep so much was not traced; in the release runs most of it was steps of their own.
+So the owners spend 24 to 38% of what they did alone for three of the views, and 66% for `counted`, which misses the aim. Most of that is steps of their own. Its stages have several flows, so the first fills the builders, and the owner starts on the next.
+In this run one builder was also rested by at least one owner, having lost a race while the machine was starved during `joined`.
 
 ## What stands in the way
 
