@@ -86,3 +86,6 @@ The simulation's seeds from 1,000,000 have a scanner. In the first 200 it stored
 
 The planted mistake `adopted_objects_not_held` has the owner let go of the names as it adopts the runs. Seeds 1000007 and 1000008 caught it: an object goes while the latest commit names it.
 `tests/capacity/test_builders.py` kills a builder after it has stored rows, and compares the views with a model once every cache has been wiped.
+
+The engine's and the store's `state` tests, the suite's ranges of seeds, 800 more seeds with a scanner, and the untimed Python tests that are named after scanners passed, before two moves of code between files.
+The unit test in `offload.rs` has been compiled but not run. `test_a_scanner_that_hardly_runs_holds_no_backfill_up` has 2 s less margin than it had, as an owner now waits 5 s for a builder and not 3.

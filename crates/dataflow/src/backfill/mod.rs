@@ -58,10 +58,9 @@ use self::chunked_catch_up::Cursor;
 pub(crate) use self::lag::{Lags, STALE};
 pub(crate) use self::limiter::RateLimiter;
 pub(crate) use self::limits::ENOUGH_TIME;
-use self::offload::StoredLayer;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
-use self::step::Stepped;
+use self::step::{Stepped, StoredLayer};
 pub(crate) use self::times::{CatchUp, StepTimes};
 use crate::exchange::Piece;
 

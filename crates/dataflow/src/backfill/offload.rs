@@ -10,21 +10,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{Partition, Result, WorkerIndex};
-use seamline_store::{ArrangementId, BorrowedRuns, Key, Layout, Lent, Loan, RunWriter, Trace};
+use seamline_core::{Partition, Result};
+use seamline_store::{BorrowedRuns, Key, Layout, Lent, Loan, RunWriter, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
 use super::limits::{ENOUGH_TIME, enough_bytes};
-use super::step::{Leg, Step, Stepped};
+use super::step::{Leg, Step, Stepped, StoredLayer};
 use crate::exchange::{Piece, Place};
 use crate::{Host, Tuning};
 
 /// The object names that are lent for a step. Half a second's output fills about so many, and the collector has to ask for each.
 const NAMES_PER_STEP: u64 = 4;
-
-/// A layer in the bucket, with its receiver and its arrangement.
-pub(crate) type StoredLayer = (WorkerIndex, ArrangementId, Trace);
 
 /// What an owner needs to have the output of a view's step stored elsewhere.
 #[derive(Clone)]

@@ -18,13 +18,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::memory::{Account, Headroom, Kind};
-use seamline_core::{Ownership, Partition, Result, SqlState};
-use seamline_store::{Key, Sorted, State, Store, Trace, retry};
+use seamline_core::{Ownership, Partition, Result, SqlState, WorkerIndex};
+use seamline_store::{ArrangementId, Key, Sorted, State, Store, Trace, retry};
 use serde::{Deserialize, Serialize};
 
 use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
 use super::limits::{self, SHRINK};
-use super::offload::StoredLayer;
 use super::walk::Walk;
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
@@ -83,6 +82,9 @@ impl Leg {
         !self.backlogs.iter().all(Trace::is_blank)
     }
 }
+
+/// A layer in the bucket, with its receiver and its arrangement.
+pub(crate) type StoredLayer = (WorkerIndex, ArrangementId, Trace);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stepped {

@@ -20,8 +20,7 @@ use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId, Result, WorkerIndex};
 use seamline_store::{ArrangementId, Block, State};
 
-use crate::backfill::offload::StoredLayer;
-use crate::backfill::step::Step;
+use crate::backfill::step::{Step, StoredLayer};
 use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions, StepOutput};
 use crate::broadcast::Rent;
 use crate::exchange::Piece;
