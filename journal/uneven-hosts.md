@@ -11,7 +11,7 @@ The [second day on 24 machines](day-on-24.md#what-stands-in-the-way) failed beca
 | MB/s received during them; between them | 45; 23 | 48; 45 |
 | its epoch's time on the executor, s for each core | 0.27 | 1.12 |
 
-- **The executor gave away cores that didn't exist.** Its weights applied only once all five cores had turns. An epoch keeps about three busy, so merges, steps and following had the other two, and took two fifths of what the host gave.
+- **The executor gave away cores that didn't exist.** Its weights applied only once all five cores had turns. Whenever an epoch used fewer, merges, steps and following had the rest. If that work went on as it did between epochs, it took over half of what the host gave. The samples don't name threads.
 - **Following fell into the epochs.** After each commit worker 4 fetched about 50 MB, for 1 to 2 s, while its next epoch ran.
 - **A host may cap the whole machine, or slow each core.** In spans of 0.2 s, worker 11 got 1.73, 1.79 and 1.79 cores when it asked for 2.5, 3.6 and 4.5. That is a cap. Worker 19 got 0.79, 1.23 and 2.26, which is none. Only under a cap can an order of work help.
 
@@ -64,7 +64,7 @@ The test that required a full cluster to hold them after 20 s is replaced by two
 | --- | --- |
 | Nothing else runs from a barrier to the epoch's end | A starved worker that isn't the slowest would waste its waits, and an epoch that a peer stalls would stop all merges. |
 | The rule always applies, without a reading | It would cost every sound worker what the model's last row shows. |
-| A slow worker's steps run at its second homes | Not built. It would speed up new views, but no longer the epochs, of which steps now take 3%. |
+| A slow worker's steps run at its second homes | Not built. It would speed up new views, but no longer the epochs, of which steps now take about a twentieth. |
 | Larger epochs once views are late | Not built. They had grown to 2.7 s already, and the slow worker is short of time for the rows too. |
 | A cold second home fetches its largest runs first | Not built, but likely to pay. Worker 8 was sound and not held back. From second 84 to 242 it fetched 512 MiB five times, at about 17 MB/s, and always lacked 1.3 GB or more: merges replace the smallest runs, which it takes first. |
 
