@@ -77,3 +77,6 @@ Only following can fall behind without harm to the epochs. So such a worker stil
 
 - On a quiet machine, against the last release: `seamline bench --scenario disturbed` with `rolling-restart`, `kill` and `half-speed`, as in BENCHMARKS.md. Second homes are now filled while views are late, which may prolong that.
 - The day on 24 machines. At the level `debug`, "its supply of processor time has changed" shows when the rule applies.
+- All tests marked `timed`, above all `test_under_a_cpu_quota_backfills_advance_and_ready_views_stay_fresh`, and those of slow workers and drains in `tests/capacity/test_freshness.py`. On a crowded machine every worker counts as starved.
+  A worker at a cap also reads a higher speed once fewer turns run, so it may be left out later than before.
+- The simulation's nine hundred seeds. Its regression seeds and 6500000 to 6500019 pass, as do the tests of the leader, the executor and the cluster on the virtual clock.
