@@ -20,7 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ID: ArrangementId = ArrangementId { relation: RelationId(2), index: 0 };
 const PARTITIONS: usize = 256;
-/// The runs' shares of the rows, in 100ths. No tier is full, so nothing is merged.
+/// The runs' shares of the rows, in 100ths. They are too uneven for any merge to be due.
 const RUNS: [u64; 7] = [35, 35, 18, 5, 5, 1, 1];
 const KEYS_AT_ONCE: u64 = 2_000;
 

@@ -48,6 +48,10 @@ impl Worker {
     /// Commits some changes, and waits for the merges that they make due.
     async fn commit(&mut self, changes: &Changes) {
         self.append(ID, changes);
+        self.commit_as_is().await;
+    }
+
+    async fn commit_as_is(&mut self) {
         self.state.checkpoint(Default::default(), Vec::new()).await.unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -313,4 +317,60 @@ async fn a_run_that_comes_after_idle_commits_is_in_the_next_manifest() {
         assert!(listed.objects().all(|object| upload.held.contains(&object)));
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// Rows of a key and a value, which no other `step` has.
+fn batch_of(step: i64) -> Changes {
+    let rng = &mut StdRng::seed_from_u64(step as u64);
+    let values = Int64Array::from_iter_values((0..2_000).map(|_| rng.random_range(0..1 << 50)));
+    let columns: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_iter_values(0..2_000)), Arc::new(values)];
+    Changes { columns, weights: vec![1; 2_000].into() }
+}
+
+impl Worker {
+    fn of_batches() -> Self {
+        Self::new(Layout::new(vec![DataType::Int64; 2], &[0], &[]), Sizes::default())
+    }
+
+    /// Looks up all keys that a batch has.
+    async fn search(&self) {
+        let (trace, Changes { columns, weights }) = (self.state.trace(ID), batch_of(0));
+        let keys =
+            Sorted::new(&trace.layout().of_key(), &Changes { columns: columns[..1].into(), weights }, PARTITIONS);
+        trace.locate(&self.store, &keys).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_are_rewritten_less_often_where_nobody_looks_them_up() {
+    for (is_searched, max_writes, max_mean_layers) in [(false, 2.8, 9.0), (true, 3.6, 6.0)] {
+        let (mut worker, mut layers) = (Worker::of_batches(), 0);
+        for step in 0..100 {
+            worker.commit(&batch_of(step)).await;
+            layers += worker.state.most_runs();
+            if is_searched {
+                worker.search().await;
+            }
+        }
+        let writes = worker.written_bytes().await as f64 / worker.state.trace(ID).bytes_in_bucket() as f64;
+        let layers = layers as f64 / 100.0;
+        println!("{writes} {layers}");
+        assert!(writes < max_writes && layers < max_mean_layers, "{writes} writes of a row, and {layers} layers");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_arrangement_that_no_longer_changes_is_merged_once_lookups_have_paid_for_that() {
+    let mut worker = Worker::of_batches();
+    for step in 0..7 {
+        worker.commit(&batch_of(step)).await;
+    }
+    worker.search().await;
+    worker.commit_as_is().await;
+    assert_eq!(worker.state.most_runs(), 7, "one lookup costs less than a merge");
+    for _ in 0..3 {
+        worker.search().await;
+        worker.commit_as_is().await;
+    }
+    assert_eq!(worker.state.most_runs(), 1);
 }

@@ -18,6 +18,7 @@ use crate::read::gap::Gaps;
 use crate::read::probes::{Probes, Stretch};
 use crate::segment::{Address, Index, Part, Route, Stored};
 use crate::storage::store::Access;
+use crate::trace::effort::Effort;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
 
@@ -72,6 +73,7 @@ impl Trace {
             let picks_before = search.located.picks.len();
             for (part, (_, run, entry, wanted)) in store.parts(&addresses, Access::Lookup).await?.into_iter().zip(batch)
             {
+                run.effort.add(1, Effort::READ);
                 search.visit_part(part, run, entry, wanted);
             }
             search.search_queued();
@@ -141,6 +143,7 @@ impl<'a> Search<'a> {
     fn visit_part(&mut self, part: Part, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
         match part {
             Part::Block(block) => {
+                run.effort.add(wanted.len(), Effort::SEARCHED_KEY);
                 let block = entry.view(&self.located.layout, block);
                 let stretches = self.probes.stretches(&block, wanted, |partition| !entry.keeps(partition));
                 self.queued.extend((!stretches.is_empty()).then_some((block, stretches)));
@@ -151,6 +154,7 @@ impl<'a> Search<'a> {
             Part::Index(index) => {
                 let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
                 let segment = entry.segment().expect("only a stored segment has an index");
+                run.effort.add(wanted.len(), Effort::FILTERED_KEY);
                 for route in index.route(wanted, &self.places, hashes, |keys| self.first_reached(run, keys)) {
                     if !route.is_inner || !self.skip(route.keys.start, entry, Some((&index, route.block))) {
                         self.visit_block((&index, segment), route, run, entry);

@@ -21,6 +21,7 @@ use crate::block::{Pick, unpack, unpack_sorted, unpack_to_repack};
 use crate::order::Columns;
 use crate::segment::{Address, Index, Part};
 use crate::storage::store::Access;
+use crate::trace::effort::Effort;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -194,6 +195,7 @@ impl Trace {
             allowed.rows = share.max(1).saturating_add(allowed.rows);
             // Any run may have all the wide rows here. A page that is too large is found again, but must not be read first.
             allowed.bytes = most.bytes.saturating_mul(2).max(1);
+            self.runs[run].effort.add(1, Effort::RANGE);
             let mut rest = entries;
             while let Some(entry) = rest.first().filter(|entry| entry.bounds.start < page.end) {
                 page.add_segment(store, entry, &mut allowed, access).await?;

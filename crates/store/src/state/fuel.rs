@@ -4,7 +4,7 @@
 //! runs at the epochs' priority, and one that has none runs in idle time. So a full machine can't starve compaction, and
 //! compaction takes from the epochs only in proportion to their own writes, evenly instead of in bursts.
 //!
-//! **Why merges keep up.** A row is rewritten once in each tier, and the large tiers from 2^19 rows to 2^34 are six. A merge
+//! **Why merges keep up.** A merge makes a row's layer about six times as large, so from 2^19 rows to 2^34 it is rewritten six times. A merge
 //! for dead rows rewrites eight rows for each retraction, which is at most one in two of a steady stream's rows: four more.
 //! So writes cause ten times their bytes at most, and bring sixteen. The smallest merge goes first, which leaves the largest
 //! ten of the sixteen: it ends before a tenth of its size has been written, and so before the next like it is due.

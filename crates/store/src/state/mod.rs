@@ -469,7 +469,7 @@ impl State {
         *self.shared.unfinished.lock() = views;
     }
 
-    /// Says which arrangements epochs only append to. Those are merged less often.
+    /// Says which arrangements epochs only append to. Those are merged less often, even while they are small.
     pub fn set_unread(&mut self, arrangements: BTreeSet<ArrangementId>) {
         *self.shared.unread.lock() = arrangements.into();
     }

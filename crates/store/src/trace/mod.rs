@@ -3,6 +3,7 @@
 //! A trace never changes, is cheap to copy, and can be sent to another worker. It is read in two ways: a range at a
 //! time ([`Trace::page`]), or by keys ([`Trace::locate`]).
 
+pub mod effort;
 mod front_coding;
 pub mod history;
 pub mod manifest;

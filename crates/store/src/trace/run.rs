@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Size;
 use crate::segment::{Segment, Stored};
+use crate::trace::effort::Effort;
 use crate::{Block, Key, Layout};
 
 /// A bucket is slow to answer, but answers many requests at once.
@@ -45,6 +46,8 @@ pub(crate) struct Run {
     /// While it is being written, as much of the place of its last row as tells it from the next.
     #[serde(skip)]
     pub last_row: Option<Key>,
+    #[serde(skip)]
+    pub effort: Effort,
 }
 
 /// Names the runs that were written as one sorted sequence, by the object and the offset of the first segment.
@@ -192,6 +195,7 @@ impl Run {
             max_sum: self.max_sum,
             layer: *layer,
             objects: objects.clone(),
+            effort: self.effort.clone(),
             ..Self::default()
         };
         self.unheld.get_or_init(|| Arc::new(copy())).clone()

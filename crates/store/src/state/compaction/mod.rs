@@ -8,6 +8,7 @@
 
 pub mod merge;
 
+mod depth;
 mod policy;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use self::merge::Slice;
 use self::policy::Census;
 pub(super) use self::policy::Use;
+use super::stored::Memo;
 use super::writer::{Errand, Input};
 use super::{Arrangement, Runs, Shared};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
@@ -33,7 +35,8 @@ const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
 const FIRST_PAUSE_FACTOR: u32 = 4;
 /// Each commit adds a run meanwhile, which every lookup has to visit.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
-/// How many pauses come between two looks for dead bytes, which visit every small segment.
+/// How many pauses come between two thorough looks. Those count dead bytes, for which they visit every small segment; and
+/// they see what lookups have spent on runs that haven't changed.
 const PAUSES_PER_CENSUS: u32 = 8;
 /// How much of a run is checked for damage at a time.
 const PAGE_BYTES: usize = 4 << 20;
@@ -105,11 +108,11 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
 /// 1. Those that epochs read.
 /// 2. Runs that only move out of dead objects. Beside the short-lived output of the first group they would soon be stranded again.
 /// 3. Those of unfinished views, which are to stay cold in the disk cache.
-fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 3] {
+fn claim(shared: &Shared, lane: Lane, is_thorough: bool) -> [Vec<(Arc<Arrangement>, Slice)>; 3] {
     let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
     let (arrangements, unread) = (shared.arrangements.lock().clone(), shared.unread.lock().clone());
     let (is_small, mut unread, mut waiting) = (lane == Lane::Small, unread.iter().peekable(), Vec::new());
-    let census = (is_small && counts_bytes).then(|| {
+    let census = (is_small && is_thorough).then(|| {
         let mut census = Census::default();
         arrangements.values().for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
         census
@@ -127,6 +130,9 @@ fn claim(shared: &Shared, lane: Lane, counts_bytes: bool) -> [Vec<(Arc<Arrangeme
             true if !runs.stored.is_empty() && layout.first_sum() < layout.types().len() => Use::PendingTotals,
             true => Use::Unread,
         };
+        if is_thorough {
+            runs.nothing_due[usize::from(is_small)] = Memo::default();
+        }
         runs.begin_wide_merge(is_unfinished);
         policy::begin_merges(runs, is_small, used, census.as_ref(), sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
