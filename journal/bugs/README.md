@@ -56,6 +56,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A batch was applied after a rename or a `REVOKE`](batch-after-a-rename.md)
 - [A binary `COPY` dropped all that followed its trailer](copy-behind-its-trailer.md)
 - [A bit that flipped between two nodes changed a row](flipped-bit-between-nodes.md)
+- [A block blamed a recovery when its new view's upstream had been dropped](a-dropped-upstream-blamed-a-recovery.md)
 - [A block missed a revocation on its table's new schema](block-missed-its-tables-new-schema.md)
 - [A block missed a revoked `USAGE`, and `SINCE` reached before an old grant](rights-outlived-their-records.md)
 - [A block was told of a recovery that had not happened](staging-view-dropped-by-name.md)
@@ -95,6 +96,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A deposed leader deleted its successor's proofs](deposed-leader-deleted-proofs.md)
 - [A dial reached another process, and nobody noticed](another-process-at-the-address.md)
 - [A disk that was full for a moment failed the backfills](briefly-full-disk-failed-backfills.md)
+- [A dump could not restore a materialized view that ends in `unnest`](with-no-data-after-unnest.md)
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
 - [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
 - [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)
