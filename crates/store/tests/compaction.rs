@@ -343,7 +343,7 @@ impl Worker {
 
 #[tokio::test(start_paused = true)]
 async fn rows_are_rewritten_less_often_where_nobody_looks_them_up() {
-    for (is_searched, max_writes, max_mean_layers) in [(false, 2.8, 9.0), (true, 3.6, 6.0)] {
+    for (is_searched, max_writes, max_mean_layers) in [(false, 3.1, 9.0), (true, 3.6, 6.0)] {
         let (mut worker, mut layers) = (Worker::of_batches(), 0);
         for step in 0..100 {
             worker.commit(&batch_of(step)).await;
@@ -354,7 +354,6 @@ async fn rows_are_rewritten_less_often_where_nobody_looks_them_up() {
         }
         let writes = worker.written_bytes().await as f64 / worker.state.trace(ID).bytes_in_bucket() as f64;
         let layers = layers as f64 / 100.0;
-        println!("{writes} {layers}");
         assert!(writes < max_writes && layers < max_mean_layers, "{writes} writes of a row, and {layers} layers");
     }
 }

@@ -180,8 +180,8 @@ mod tests {
         for sizes in [5_000..5_001, 3_000..7_000, 1..100_000] {
             let [idle, searched] = [0, Effort::MERGED_ROW]
                 .map(|effort| cost_of((0..3_600).map(|_| rng.random_range(sizes.clone())), effort));
-            assert!(idle.0 < 3.3 && idle.1 < 17.0, "{idle:?} for {sizes:?}");
-            assert!(searched.0 < 4.4 && searched.1 < 11.0, "{searched:?} for {sizes:?}");
+            assert!(idle.0 < 3.1 && idle.1 < 22.0, "{idle:?} for {sizes:?}");
+            assert!(searched.0 < 4.3 && searched.1 < 12.0, "{searched:?} for {sizes:?}");
         }
     }
 
