@@ -343,12 +343,12 @@ impl Worker {
 
 #[tokio::test(start_paused = true)]
 async fn rows_are_rewritten_less_often_where_nobody_looks_them_up() {
-    for (is_searched, max_writes, max_mean_layers) in [(false, 3.1, 9.0), (true, 3.6, 6.0)] {
+    for (searches, max_writes, max_mean_layers) in [(0, 3.1, 9.0), (3, 3.75, 6.0)] {
         let (mut worker, mut layers) = (Worker::of_batches(), 0);
         for step in 0..100 {
             worker.commit(&batch_of(step)).await;
             layers += worker.state.most_runs();
-            if is_searched {
+            for _ in 0..searches {
                 worker.search().await;
             }
         }
