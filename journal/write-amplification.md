@@ -44,4 +44,46 @@ Depth (`store/state/compaction/depth.rs`) is within 7% of entropy, needs no loga
 Any more has to be paid for in layers. So each run now counts what lookups spend on it (`store/trace/effort.rs`), and layers are merged at a depth of 2 if that has come to the merge's cost, and else at 4.
 [Merges that lookups call for](compaction.md#why-epochs-grew-dearer) had lost once. That rule could only add merges to the tiers; this one at its most eager merges less than they did.
 
-RESULTS
+## Measured
+
+Release builds on a very crowded machine, one run each, all exact. All are `seamline bench --scenario steady --views speeding --check-one-copy --workers 1 --threads 4 --seed 1`.
+The first two pairs ran side by side. The third ran half an hour apart, with 0.86 and 0.83 commits a second. The new build read its depths and its price from the environment, and was otherwise this code.
+
+| before, and after | bytes a change | of those, merged or moved | µs a change | layers of the large arrangements | kB of manifest for 1,000 changes |
+| --- | --- | --- | --- | --- | --- |
+| `--standing 200 --rows 2000000 --rate 10000 --seconds 240` | 348, 251 | 191, 128 | 23.1, 22.2 | 9.8, 11.4 | 2.6, 2.6 |
+| `--variant scattered --standing 30 --memory 512MiB --rows 5000000 --rate 3000 --seconds 150` | 732, 620 | 509, 441 | 89.9, 88.2 | 8.8, 10.5 | 7.3, 6.6 |
+| `--standing 900 --rows 5000000 --rate 25000 --seconds 180` | 602, 551 | 313, 273 | 23.6, 23.0 | 9.1, 8.7 | 3.9, 3.7 |
+
+The first column is the benchmark's own. The second is from the manifests, and misses runs that were merged again before a commit listed them, which tiers do often.
+
+**The goal of half the bytes is missed, and under 900 views the gain is only 8%.** There the large arrangements have fewer layers than before, so lookups seem to have paid for a depth of 2.
+A run this short also depends on whether one merge of a whole table falls into it: that is 26 bytes of the new figure, and 12 of the old.
+
+- **Lookups.** Searching blocks took 170 samples before and after in the first pair, 33 and 34 in the second, and 830 and 781 in the third.
+- **Dead rows.** Under 900 views the manifests named 793 MB on average before, and 874 after; and 7,000 layers, against 8,000. In the other pairs the bytes were the same within 1%.
+- **Scans were not measured.** The one new view took 0.68 s before and 0.32 after in the first pair, 0.34 and 0.33 in the second, and 0.11 and 5.1 in the third. That is mostly the machine's load, but the last wants a quiet run.
+- **Lazier still gained nothing.** In the first pair's setting, a greatest depth of 6, twice the price, and results with up to half of their rows dead gave 248 bytes for 14.8 layers.
+- The two parts, depth and counted lookups, were timed only together. The model has each one's gain.
+
+## Not built
+
+| | why |
+| --- | --- |
+| moving segments whose keys don't overlap | Runs are sorted by partition first, so a segment of a young run spans most of a worker's keys, even if ids only rise. |
+| second homes that skip young runs | Those are what the first epoch after a failover searches most. |
+| storing the halves for the two second homes apart | It could save the 30 to 40% that is fetched twice, but doubles the segments of small runs, and needs records cut by partition. **This is the next thing to try.** |
+
+Beyond that, the first writes stand in the way: 180 bytes of runs and 95 of records. Views' small changes are stored twice, in a record and in its fold.
+
+## Open
+
+**Two tests of `crates/node/tests/cluster/load.rs` fail with this change, in every run, and the cause has not been traced.** Both use the virtual clock, on which merges cost no time. Their limits have not been touched.
+
+- `a_teams_views_at_twice_their_limit_leave_another_teams_fresh_whichever_are_older`: the team takes 0.84 cores, where under 0.8 are allowed. Before, it printed 0.80.
+- `of_more_views_than_fit_some_are_refused_and_no_ready_one_is_late`: the second view of 25% is refused, which would make a load of just 70%.
+
+Both were near their limits before, so a changed order of tasks may be all that it takes. That is a guess.
+
+`merge_all` in `tests/capacity/test_row_sizes.py` relied on tiers to get a table's oldest run merged. It now adds nine runs of that run's size; the tests' limits are as they were, and one expected count follows the added rows.
+The store's tests, the engine's and the simulation's seeds pass. Of the Python tests, only those that name merges of runs were run. No mistake is planted, as no answer rests on the policy, and no stored type has changed.

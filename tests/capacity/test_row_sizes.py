@@ -53,9 +53,10 @@ def too_large():
 
 
 def merge_all(cluster, table, columns, rows):
-    """Adds as many rows again as the table has, and more, in many runs. That makes a merge of its oldest run due."""
-    for first in range(-1, -3 * rows, -rows // 4):
-        fill(cluster, table, columns, range(first - rows // 4 + 1, first + 1))
+    """Adds nine runs that are about as large as the table's own. That makes a merge of its oldest run due."""
+    size = min(rows, 100_000)
+    for first in range(-size, -10 * size, -size):
+        fill(cluster, table, columns, range(first, first + size))
 
 
 # The default of an added column
@@ -97,7 +98,7 @@ def test_a_large_default_of_an_added_column_doesnt_crash_every_start(launch):
         with within_memory(cluster.workers[0], MEMORY_MIB):
             patiently(cluster.sql, "FLUSH")
             merge_all(cluster, "t", "id, ''", 100_000)
-            assert cluster.sql("SELECT count(*), sum(octet_length(picture)) FROM t") == [(100_000 + 300_000 * start, 100_000 * 30_000)]
+            assert cluster.sql("SELECT count(*), sum(octet_length(picture)) FROM t") == [(100_000 + 900_000 * start, 100_000 * 30_000)]
         cluster.kill()
         cluster.start()
 
