@@ -48,6 +48,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [overload](overload.md) | holding back writers in place of shedding views, and limits for owners |
 | [admission-at-the-edges](admission-at-the-edges.md) | small views in a full cluster, streams that never fitted, owners' limits, and cold epochs |
 | [slow-workers](slow-workers.md) | each detector against its absence, the one rule, and how starvation is measured |
+| [uneven-hosts](uneven-hosts.md) | epochs first on a worker that is short of processor time, and second homes that lateness kept cold |
 | [stalled-disks](stalled-disks.md) | which calls waited for the cache's disk, and what they do now |
 | [disturbances](disturbances.md) | disturbances and overload, traced |
 | [standing-loads](standing-loads.md) | which loads shed views, and where the time goes near capacity |

@@ -8,5 +8,5 @@
   A join stops waiting once the cluster loses ground (`control/leader/recovery.rs`). Shed views queue as many steps as memory allows (`dataflow/runtime/scheduler.rs`).
 - **Also checked.** A lost zone and a worker at half speed, after which the same fetches began within five seconds. A handover without end holds merges only until they are in arrears.
 - **Cost.** A crash during a rolling restart, or soon after it, finds colder second homes. A cluster that stays full after a change of workers doesn't warm them at all. Lookups visit more runs until the merges are made up.
-- **Tests.** `cold_second_homes_are_filled_only_once_a_busy_cluster_has_time`, `a_new_generation_that_loses_ground_sheds_views_without_waiting`.
+- **Tests.** `cold_second_homes_are_filled_once_a_busy_cluster_has_caught_up_with_a_failover`, `a_new_generation_that_loses_ground_sheds_views_without_waiting`.
   Only the long `test_machines_come_and_go_within_the_five_seconds` covers the merges and the steps.

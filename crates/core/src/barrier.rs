@@ -58,7 +58,7 @@ pub struct Allowance {
     pub over_limit: BTreeSet<RelationId>,
     /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
     pub holds_large_merges: bool,
-    /// Whether second homes that are cold stay so, as the cluster has no time to fill them. Those that are warm keep up.
+    /// Whether second homes that are cold stay so, as a busy cluster is moving partitions or catching up with a move. Those that are warm keep up.
     pub holds_second_homes: bool,
     /// The views that are on trial in this epoch.
     pub trial: Trial,

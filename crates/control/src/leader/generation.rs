@@ -160,8 +160,6 @@ pub(crate) struct LiveGeneration {
     over_limit: BTreeSet<RelationId>,
     /// Whether a handover is under way. The next generation will name other second homes.
     pub(crate) is_handing_over: bool,
-    /// Whether a slow worker stays only because second homes are cold. The others have the time to fill them, as they wait for it.
-    pub(crate) awaits_second_homes: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     pub(crate) lags: super::lags::LagReports,
@@ -210,7 +208,6 @@ impl LiveGeneration {
             is_overloaded: false,
             over_limit: BTreeSet::new(),
             is_handing_over: false,
-            awaits_second_homes: false,
             sources_down: BTreeMap::new(),
             lags: Default::default(),
             last_proposal: (now, now),
@@ -623,7 +620,7 @@ impl LiveGeneration {
         contents.held_back = reports.iter().flat_map(|it| it.held_back.values().copied()).max().unwrap_or_default();
 
         // Handovers and recoveries fill caches between data epochs, over the links that those use.
-        let is_warming = self.is_handing_over || self.awaits_second_homes || self.recovery.is_recent(now);
+        let is_warming = self.is_handing_over || self.recovery.is_recent(now);
         self.cadence.needs_gaps = is_warming || !reports[0].builds.is_empty() || !self.definitions.is_empty();
         self.advance_views(now, data_epoch, &reports, builds);
         self.stage_ends.observe(&reports);
@@ -857,14 +854,15 @@ impl LiveGeneration {
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
         let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
-        let has_time = self.awaits_second_homes || !stops_new_views && self.recovery.is_over(now.elapsed);
+        // Lateness holds back no second home. A slow worker may be its cause, and that goes only to warm ones.
+        let is_moving = self.is_handing_over || !self.recovery.is_over(now.elapsed);
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
             is_overloaded: self.is_overloaded,
             over_limit: self.over_limit.clone(),
             holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
-            holds_second_homes: self.recovery.is_busy() && (self.is_handing_over || !has_time),
+            holds_second_homes: self.recovery.is_busy() && is_moving,
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },
             is_enforced: self.protection,
             scanners: roster.scanners(),

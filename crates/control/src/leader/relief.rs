@@ -105,9 +105,6 @@ impl Leader {
         } else if !can_end && !blocks {
             Some("a bulk load or a change of workers is under way")
         } else if !(self.is_ready_to_lose(now, worker) || has_stopped_commits && self.has_recovered(now)) {
-            if let Phase::Running(live) = &mut self.phase {
-                live.awaits_second_homes = true;
-            }
             Some("the others aren't ready to take over")
         } else {
             None

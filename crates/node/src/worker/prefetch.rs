@@ -4,8 +4,8 @@
 //! It follows those that a join or a drain is about to bring, and those of which it is the second home. No answer
 //! rests on either, only freshness.
 //!
-//! Most of a fetch's cost lies in the kernel, where no executor can put the epochs first. So a second home that is cold is filled
-//! only while the leader says that the cluster has time for it.
+//! Most of a fetch's cost lies in the kernel, where no executor can put the epochs first. So while a busy cluster moves partitions, the leader
+//! has cold second homes wait.
 //!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
 //! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,

@@ -3,6 +3,8 @@
 //! Only epochs count. Between those the process still serves its clients, and with that time a worker at
 //! half speed would seem to have two thirds.
 //!
+//! While the speed is low, the executor keeps other work out of the epochs' way.
+//!
 //! The leader leaves out a worker that is starved. That one then has no epochs, which would show no speed. So it keeps a core
 //! busy until it has recovered, and isn't given partitions only to lose them again.
 
@@ -15,7 +17,7 @@ use tokio::time::Instant;
 
 /// The least time on cores that a reading covers: two periods of a quota, as Linux has them by default.
 const MIN_READING: Duration = Duration::from_millis(200);
-/// The speed from which a worker that is left out has recovered, and how many readings in a row must show it. One may fall between pauses.
+/// The speed from which a worker is no longer starved, and how many readings in a row must show it. One may fall between pauses.
 const RECOVERED: f64 = 0.75;
 const RECOVERED_READINGS: u32 = 3;
 
@@ -62,6 +64,10 @@ impl Speedometer {
             (*asked, *got) = (Duration::ZERO, Duration::ZERO);
             *readings_to_recover =
                 if speed < RECOVERED { RECOVERED_READINGS } else { readings_to_recover.saturating_sub(1) };
+            let is_starved = *readings_to_recover > 0;
+            if self.pool.set_starved(is_starved) != is_starved {
+                tracing::debug!(speed, is_starved, "its supply of processor time has changed");
+            }
         }
         if is_left_out && *readings_to_recover > 0 && !std::mem::replace(is_exercising, true) {
             drop(state);
@@ -98,5 +104,41 @@ impl Speedometer {
 impl Drop for Span {
     fn drop(&mut self) {
         self.0.update(&mut self.0.state.lock()).open_spans -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use seamline_store::{Class, Executor};
+
+    use super::*;
+
+    thread_local! {
+        static ASKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+        static GOT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_executor_favours_epochs_from_a_low_reading_until_three_high_ones() {
+        let executor = Executor::simulated(|| ASKED.get());
+        let (epochs, background) = (executor.pool(Class::Epochs), executor.pool(Class::Backfills));
+        let speedometer = Arc::new(Speedometer::new(background.clone(), Some(|| GOT.get())));
+        let mut told = Vec::new();
+        for speed in [1.0, 0.4, 1.0, 1.0, 1.0] {
+            let span = speedometer.span();
+            let work = async move {
+                ASKED.set(ASKED.get() + 2 * MIN_READING);
+                GOT.set(GOT.get() + MIN_READING.mul_f64(2.0 * speed));
+                Ok(())
+            };
+            epochs.run(work).await.unwrap();
+            tokio::time::sleep(3 * MIN_READING).await;
+            drop(span);
+            assert!(speedometer.read(false).is_some());
+            told.push(background.set_starved(false));
+        }
+        assert_eq!(told, [false, true, true, true, false]);
     }
 }

@@ -70,6 +70,13 @@ impl Pool {
         Class::ALL.into_iter().map(|class| queue.time(class, now)).sum()
     }
 
+    /// Says whether the process gets less processor time than its tasks ask for, and returns what was said before. While it does,
+    /// merges and the background don't take the cores that a working epoch leaves.
+    pub fn set_starved(&self, is_starved: bool) -> bool {
+        let Kind::Executor(executor, ..) = &self.0 else { return is_starved };
+        std::mem::replace(&mut executor.0.state.lock().queue.is_starved, is_starved)
+    }
+
     /// Starts `work`, which nobody waits for. It must not panic.
     pub fn spawn(&self, work: impl Future<Output: Send> + Send + 'static) {
         match &self.0 {

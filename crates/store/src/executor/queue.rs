@@ -8,6 +8,10 @@
 //! * Background turns keep out no others. They are [told](Queue::is_crowded) to end instead.
 //! * One short read may always run.
 //! * If all turns have [overstayed](OVERSTAY), one more begins. They may be waiting for a lock that preempted work holds.
+//!
+//! A process may be *starved*: it gets less processor time than its turns ask for, as on a crowded host. A core without a turn is then
+//! not idle, as a turn there would take its time from the others. So while an epoch works, the weights apply as if all cores were taken.
+//! See `journal/uneven-hosts.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,6 +65,11 @@ impl Class {
     pub(super) fn is_background(self) -> bool {
         self >= Self::CatchUps
     }
+
+    /// Whether neither a commit nor a short read waits for it.
+    fn can_wait(self) -> bool {
+        self == Self::Merges || self.is_background()
+    }
 }
 
 /// The use of one core by one task.
@@ -90,6 +99,8 @@ struct Line<T> {
 
 pub(super) struct Queue<T> {
     cores: usize,
+    /// Whether the process gets less processor time than its turns ask for.
+    pub is_starved: bool,
     lines: [Line<T>; Class::ALL.len()],
     turns: Vec<Turn>,
     /// Until when each core that an epoch has left is kept for it.
@@ -104,7 +115,7 @@ impl<T> Queue<T> {
         let (time, pass, virtual_time) = Default::default();
         let lines =
             Class::ALL.map(|_| Line { ready: BTreeMap::new(), preempted: BTreeMap::new(), time, pass, virtual_time });
-        Self { cores, lines, turns: Vec::new(), kept_until: Vec::new(), pass, serial: 0 }
+        Self { cores, is_starved: false, lines, turns: Vec::new(), kept_until: Vec::new(), pass, serial: 0 }
     }
 
     /// The virtual time at which a new task of a class starts.
@@ -133,16 +144,14 @@ impl<T> Queue<T> {
             && self.turns.iter().all(|turn| turn.is_reserve || now >= turn.began + OVERSTAY);
         self.kept_until.retain(|&until| now < until);
         let kept = if self.first_in(Class::Epochs).is_some() { 0 } else { self.kept_until.len() };
+        let epochs_pass = self.is_epoch_short_of_time().then(|| self.lines[Class::Epochs as usize].pass);
         let candidates = Class::ALL.into_iter().filter_map(|class| {
             let (place, pass) = (self.first_in(class)?, self.lines[class as usize].pass);
             let is_reserve = class == Class::Reads && self.turns.iter().all(|turn| !turn.is_reserve);
             let taken = self.cores_taken(|other| class.is_background() || !other.is_background());
             let taken = taken + if class > Class::Epochs { kept } else { 0 };
-            (is_reserve || has_overstayed || taken < self.cores).then_some((
-                (!is_reserve).then_some(pass),
-                class,
-                place,
-            ))
+            let has_core = taken < self.cores && !(class.can_wait() && epochs_pass.is_some_and(|it| it < pass));
+            (is_reserve || has_overstayed || has_core).then_some(((!is_reserve).then_some(pass), class, place))
         });
         let (pass, class, place) = candidates.min()?;
         self.pass = self.pass.max(pass.unwrap_or_default());
@@ -165,9 +174,15 @@ impl<T> Queue<T> {
         turn.place.0 + time
     }
 
-    /// Whether there are more turns than cores, so that those of the background are to end.
+    /// Whether the turns of the background are in the way, and so are to end.
     pub fn is_crowded(&self) -> bool {
-        self.cores_taken(|_| true) > self.cores
+        self.cores_taken(|_| true) > self.cores || self.is_starved && self.running(Class::Epochs) > 0
+    }
+
+    /// Whether any other turn would slow an epoch down, even on a core that has none.
+    fn is_epoch_short_of_time(&self) -> bool {
+        self.is_starved
+            && (self.running(Class::Epochs) > 0 || self.first_in(Class::Epochs).is_some() || self.keeps_cores())
     }
 
     /// Whether a turn may be able to begin once [`ANTICIPATION`] has passed.
@@ -252,6 +267,43 @@ mod tests {
         let (turn, _) = queue.begin(Duration::ZERO).unwrap();
         queue.end(turn, MS);
         assert_eq!([begun(queue, &[Merges], 1), begun(queue, &[], 2)], [vec![], vec![Merges]]);
+    }
+
+    /// The same as [`shares`], on four cores, of which no task can use more than one. Its turns take 4 ms.
+    fn shares_of_four_cores<const N: usize>(is_starved: bool, classes: [Class; N]) -> [u32; N] {
+        let (mut queue, mut had) = (Queue { is_starved, ..Queue::new(4) }, [0; N]);
+        classes.iter().enumerate().for_each(|(task, &class)| queue.push(class, Duration::ZERO, false, task));
+        for now in (0..5000).map(|turn| 4 * turn * MS) {
+            for (turn, task) in Vec::from_iter(std::iter::from_fn(|| queue.begin(now))) {
+                let virtual_time = queue.end(turn, now + 4 * MS);
+                queue.push(turn.class, virtual_time, false, task);
+                had[task] += 1;
+            }
+        }
+        had.map(|turns| (turns + 25) / 50)
+    }
+
+    #[test]
+    fn a_starved_process_has_no_idle_cores_beside_an_epoch_and_yet_nothing_stops() {
+        let classes = [Epochs, Merges, Backfills, Reads];
+        assert_eq!(shares_of_four_cores(false, classes), [100; 4]);
+        assert_eq!(shares_of_four_cores(true, classes), [100, 50, 3, 100]);
+        assert_eq!(shares_of_four_cores(true, [Merges, Backfills]), [100; 2]);
+    }
+
+    #[test]
+    fn in_a_starved_process_the_background_gives_way_to_an_epoch_and_goes_on_while_that_waits() {
+        let queue = &mut Queue { is_starved: true, ..Queue::new(4) };
+        queue.push(Backfills, Duration::ZERO, false, 0);
+        let (step, _) = queue.begin(Duration::ZERO).unwrap();
+        assert!(!queue.is_crowded());
+        queue.push(Epochs, Duration::ZERO, false, 0);
+        let (epoch, _) = queue.begin(4 * MS).unwrap();
+        assert!(queue.is_crowded());
+        queue.end(step, 5 * MS);
+        assert_eq!(begun(queue, &[Backfills, Flushes], 5), [Flushes]);
+        queue.end(epoch, 6 * MS);
+        assert_eq!([begun(queue, &[], 6), begun(queue, &[], 7)], [vec![], vec![Backfills]]);
     }
 
     #[test]
