@@ -8,6 +8,7 @@ mod fusion;
 mod hot_keys;
 mod long_keys;
 mod operators;
+mod scanners;
 mod sharing;
 mod truncation;
 mod writes;

@@ -13,6 +13,7 @@ mod fences;
 mod flush;
 mod fuel;
 mod ingest;
+mod loan;
 mod received;
 mod replace;
 mod replaced;
@@ -41,6 +42,7 @@ use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 use self::ingest::Ingested;
 pub use self::ingest::{Bulk, RunWriter};
+pub use self::loan::{BorrowedRuns, Lent, Loan, MergePart, Merger};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::replaced::Replaced;
@@ -136,6 +138,8 @@ struct Shared {
     arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
+    /// The other workers that do their large merges.
+    mergers: Mutex<Vec<Merger>>,
     /// The arrangements that epochs only append to.
     unread: Mutex<Arc<BTreeSet<ArrangementId>>>,
     unflushed_bytes: AtomicU64,
@@ -244,6 +248,7 @@ impl State {
             wal: Mutex::default(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
+            mergers: Mutex::default(),
             unread: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
             unmerged_bytes: AtomicU64::new(0),
