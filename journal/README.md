@@ -174,6 +174,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [bindings](bindings.md) | how a statement takes effect only on what it was bound to; every command and write, gone through; the size of the catalog |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [deployments](deployments.md) | views in a block, joined updates, temporary tables and dumps |
+| [newer-clients](newer-clients.md) | psql 18, PgBouncer and Node's ORMs; routing a cancel request; a `numeric` in Parquet |
 | [rights](rights.md) | owners, roles and grants, and what older stores and scripts need |
 | [revocation-counters](revocation-counters.md) | one counter for each role, in place of a history of rights |
 | [security-barriers](security-barriers.md) | why no reader's expression can fail on a row that a plain view hides |

@@ -1,12 +1,16 @@
 """Sessions see and stop one another, whichever workers they are connected to."""
 
 import json
+import socket
+import struct
 import urllib.request
+from urllib.parse import urlsplit
 
 import psycopg
 import pytest
 
 from harness import in_background, refused, until
+from harness.relay import Relay
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 
@@ -42,6 +46,26 @@ def test_a_session_is_listed_cancelled_and_terminated_from_another_worker(cluste
             running.result()
         until(lambda: not activity(watcher, pid), "the session is gone")
         assert watcher.execute("SELECT pg_cancel_backend(%s), pg_cancel_backend(NULL)", [pid]).fetchall() == [(False, None)]
+
+
+def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, stack):
+    """As behind a load balancer, which the relay stands for."""
+    ports = [urlsplit(worker.sql).port for worker in cluster.workers]
+    balancer, url = stack.enter_context(Relay()), "postgresql://seamline@{}/seamline"
+    for own, other in [(0, 1), (0, 2), (1, 0), (2, 2)]:
+        balancer.port = ports[own]
+        with psycopg.connect(url.format(balancer.address), autocommit=True) as victim, cluster.connect() as watcher:
+            pid, balancer.port = victim.info.backend_pid, ports[other]
+            running = in_background(victim.execute, "SELECT pg_sleep(1000)")
+            until(lambda: activity(watcher, pid)[0] == "active", "the query is listed")  # noqa: B023
+            with socket.create_connection(("127.0.0.1", ports[other])) as without_secret:
+                without_secret.sendall(struct.pack("!4i", 16, 80877102, pid, 0))
+                assert without_secret.recv(1) == b""
+            assert activity(watcher, pid)[0] == "active"
+            victim.cancel_safe()
+            with refused("57014"):
+                running.result()
+            assert victim.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_a_query_of_the_console_can_be_cancelled(cluster):

@@ -16,7 +16,8 @@ from psycopg.types import TypeInfo
 from psycopg.types.json import Json, Jsonb
 
 from harness import Stream
-from harness.postgres import Lookalike, program
+from harness.dumps import dump, restore
+from harness.postgres import Lookalike, newest, program
 
 TOOLS = Path(__file__).parents[1] / "tools"
 SCHEMA = """
@@ -49,14 +50,38 @@ def run(*command, **options):
     return result.stdout
 
 
-def test_psql_describes_everything(urls):
+@pytest.mark.parametrize("program", [program, newest], ids=["debian", "newest"])
+def test_psql_describes_everything(urls, program):
     commands = [r"\d", r"\dt", r"\dm", r"\dv", r"\di", r"\dt *tem?", r"\d items", r"\d+ items", r'\d+ "Notes"']
     commands += [r"\d cheap", r"\d totals", r"\d items_pkey", r"\d by_price", r"\l seamline", r"\df", r"\dT", r"\ds", r"\dp"]
+    commands += [r"\dc", r"\dO", r"\dRs", r"\dX", r"\do", r"\dP+", r"\deu", r"\dl", r"\dx none"]
     for command in commands:
         ours, theirs = [run(program("psql"), "-XA", url, "-c", command) for url in urls]
         assert ours == theirs, command
     for command, shown in {r"\dn": "public|", r"\du": "seamline|", r"\d+ totals": "GROUP BY", r"\dt+": "items"}.items():
         assert shown in run(program("psql"), "-XA", urls[0], "-c", command), command
+    for command in [r"\l+", r"\db+"]:
+        assert "pg_default|" in run(program("psql"), "-XA", urls[0], "-c", command), command
+
+
+def test_the_newest_pg_dump_copies_the_definitions(launch):
+    original, copy = launch(workers=1), launch(workers=1)
+    original.sql(SCHEMA, "CREATE SCHEMA s; CREATE TABLE s.t (n serial PRIMARY KEY); COMMENT ON TABLE s.t IS 'numbers'")
+    original.sql("CREATE FUNCTION twice(n int) RETURNS int RETURN 2 * n", "GRANT SELECT ON items TO PUBLIC")
+    restore(copy, dump(original, newest), newest)
+
+    def statements(cluster):
+        return [line for line in dump(cluster).splitlines() if not line.startswith(("--", "\\"))]
+
+    assert statements(copy) == statements(original)
+    assert copy.sql("INSERT INTO items VALUES ('east', 1)", "SELECT twice(count::int) FROM totals") == [(2,)]
+
+
+@pytest.mark.parametrize("orm", ["sequelize", "typeorm"])
+def test_the_orms_of_node_reflect_create_and_write(urls, orm):
+    modules = {"NODE_PATH": str(TOOLS.parents[1] / ".venv/node/node_modules")}
+    ours, theirs = [run("node", TOOLS / "node/orms.js", orm, url, env=os.environ | modules) for url in urls]
+    assert "FAILED" not in theirs and ours.splitlines() == theirs.splitlines()
 
 
 def test_information_schema_and_the_catalog_agree_with_postgres(urls):
@@ -73,6 +98,14 @@ def test_information_schema_and_the_catalog_agree_with_postgres(urls):
         "SELECT attname, atttypid::regtype FROM pg_attribute WHERE attrelid = '\"Notes\"'::regclass AND attnum > 0",
         "SELECT oid::regclass, format('%s', oid::regclass) FROM pg_class WHERE relnamespace = 'public'::regnamespace",
         "SELECT to_regclass('nope'), to_regclass('public.ITEMS'), 'int[]'::regtype, 'pg_class'::regclass::oid",
+        "SELECT 'seamline.public.items'::regclass, to_regclass('seamline.items'), '\"pg_catalog\".\"_int4\"'::regtype",
+        """SELECT format(form, table_catalog, table_schema, table_name)::regclass
+            FROM information_schema.tables, unnest('{%I.%I.%I, %2$I.%3$I, %3$I}'::text[]
+                || ARRAY['"%s"."%s"."%s"', '"%2$s"."%3$s"', '"%3$s"']) AS form WHERE table_schema = 'public'""",
+        "SELECT format('\"%s\".\"%s\"', udt_schema, udt_name)::regtype FROM information_schema.columns WHERE table_name = 'items'",
+        "SELECT table_name, column_name FROM information_schema.constraint_column_usage WHERE table_schema = 'public'",
+        "SELECT pg_partition_ancestors('items')",
+        "SELECT name, installed_version FROM pg_available_extensions WHERE name = 'none'",
     ]
     with psycopg.connect(urls[0]) as ours, psycopg.connect(urls[1]) as theirs:
         for query in queries:

@@ -11,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from .bucket import free_ports
 from .processes import spawn
@@ -22,6 +23,14 @@ def program(name):
     folders = ["/usr/lib/postgresql/15/bin", *glob.glob("/usr/lib/postgresql/*/bin"), os.environ["PATH"]]
     path = shutil.which(name, path=os.environ.get("POSTGRES_BIN") or os.pathsep.join(folders))
     assert path, f"the tests need PostgreSQL's `{name}`"
+    return path
+
+
+def newest(name):
+    """One of the programs of the latest PostgreSQL, which `./test` installs where it can. Skips the test if there is none."""
+    path = Path(__file__).parents[2] / ".venv/postgres/bin" / name
+    if not path.exists():
+        pytest.skip(f"there is no {path}")
     return path
 
 

@@ -42,7 +42,7 @@ impl Gateway {
     ) -> Arc<Self> {
         seamline_sql::load_pg_catalog();
         let (gate, progress) = (Gate::new(cluster.clone(), first_login), Arc::default());
-        let sessions = Arc::new(Registry::default());
+        let sessions = Arc::new(Registry::new(cluster.session_pids()));
         cluster.publish_sessions(sessions.clone());
         let files = Arc::new(Files::new(external, &cluster, queries.clone(), threads));
         cluster.publish_task_runner(files.clone());

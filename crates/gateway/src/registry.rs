@@ -1,9 +1,10 @@
 //! A worker's open SQL sessions: what each is doing, and the tokens that stop it.
 //!
-//! A session is stopped in two ways. The protocol's cancel request comes on a connection of its own, and proves its
+//! A session is stopped in two ways. The protocol's cancel request comes on a connection of its own, to any worker, and proves its
 //! right with a secret. A [`Signal`] comes from another session, on any worker, whose privileges were checked there.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
@@ -22,9 +23,12 @@ const MAX_SESSIONS: usize = 4096;
 /// A node takes one session for so much of its memory, however full it is. An idle one holds a quarter of this.
 const MEMORY_PER_SESSION_BYTES: usize = 256 << 10;
 
-/// The open sessions, by their pids.
-#[derive(Default)]
-pub struct Registry(Mutex<HashMap<i32, Arc<Entry>>>);
+/// The open sessions.
+pub struct Registry {
+    by_pid: Mutex<HashMap<i32, Arc<Entry>>>,
+    /// The pids that it may give out.
+    pids: RangeInclusive<i32>,
+}
 
 struct Entry {
     secret: i32,
@@ -39,8 +43,12 @@ struct Entry {
 }
 
 impl Registry {
+    pub fn new(pids: RangeInclusive<i32>) -> Self {
+        Self { by_pid: Mutex::default(), pids }
+    }
+
     pub fn register(self: &Arc<Self>, user: &str) -> Result<Registration> {
-        let mut sessions = self.0.lock();
+        let mut sessions = self.by_pid.lock();
         if sessions.len() >= MAX_SESSIONS {
             return Err(TOO_MANY_CONNECTIONS.error(format!("this node already has {MAX_SESSIONS} connections")));
         }
@@ -50,7 +58,7 @@ impl Registry {
                 format!("this node has {} connections, and its --memory has no room for more", sessions.len());
             return Err(TOO_MANY_CONNECTIONS.error(message));
         }
-        let mut pids = std::iter::repeat_with(|| rand::random_range(1..=i32::MAX));
+        let mut pids = std::iter::repeat_with(|| rand::random_range(self.pids.clone()));
         let (pid, now) = (pids.find(|pid| !sessions.contains_key(pid)).expect("endless numbers"), SystemTime::now());
         let status = Mutex::new(SessionStatus {
             pid,
@@ -69,27 +77,25 @@ impl Registry {
         sessions.insert(pid, entry.clone());
         Ok(Registration { registry: self.clone(), pid, entry })
     }
-
-    /// Serves the protocol's cancel request.
-    pub fn cancel(&self, pid: i32, secret: i32) {
-        if let Some(entry) = self.0.lock().get(&pid).filter(|entry| entry.secret == secret) {
-            entry.request.lock().cancel();
-        }
-    }
 }
 
 impl Sessions for Registry {
     fn list(&self) -> Vec<SessionStatus> {
-        self.0.lock().values().map(|entry| entry.status.lock().clone()).collect()
+        self.by_pid.lock().values().map(|entry| entry.status.lock().clone()).collect()
     }
 
     fn signal(&self, pid: i32, signal: Signal) -> bool {
-        let Some(entry) = self.0.lock().get(&pid).cloned() else { return false };
+        let Some(entry) = self.by_pid.lock().get(&pid).cloned() else { return false };
         match signal {
             Signal::Cancel => entry.request.lock().cancel(),
             Signal::Terminate => entry.terminated.cancel(),
         }
         true
+    }
+
+    fn cancel(&self, pid: i32, secret: i32) -> bool {
+        let entry = self.by_pid.lock().get(&pid).filter(|entry| entry.secret == secret).cloned();
+        entry.inspect(|entry| entry.request.lock().cancel()).is_some()
     }
 }
 
@@ -161,6 +167,6 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.0.lock().remove(&self.pid);
+        self.registry.by_pid.lock().remove(&self.pid);
     }
 }

@@ -133,6 +133,14 @@ pub trait Cluster: Send + Sync {
         Ok(false)
     }
 
+    /// The pids that this worker's sessions must have, so that other workers can tell whose they are.
+    fn session_pids(&self) -> std::ops::RangeInclusive<i32> {
+        1..=i32::MAX
+    }
+
+    /// Passes the protocol's cancel request on to the other worker whose session it names. As in PostgreSQL, it has no result.
+    async fn forward_cancel(&self, _pid: i32, _secret: i32) {}
+
     /// Lets sessions on any worker have tasks run on this one. Only the first call counts.
     fn publish_task_runner(&self, _runner: Arc<dyn TaskRunner>) {}
 

@@ -11,12 +11,15 @@ pub trait Sessions: Send + Sync {
 
     /// Signals the session with this `pid`, and returns whether there is one.
     fn signal(&self, pid: i32, signal: Signal) -> bool;
+
+    /// Serves the protocol's cancel request, if there is a session with this `pid` and this `secret`. Returns whether there is.
+    fn cancel(&self, pid: i32, secret: i32) -> bool;
 }
 
 /// A row of `seamline.sessions`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionStatus {
-    /// A random positive number that stands in for PostgreSQL's process id.
+    /// A positive number that stands in for PostgreSQL's process id: see [`Cluster::session_pids`](super::Cluster::session_pids).
     pub pid: i32,
     /// The worker that the client is connected to.
     pub worker: String,

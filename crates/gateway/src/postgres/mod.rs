@@ -13,6 +13,7 @@ use std::time::Duration;
 use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
+use seamline_core::cluster::Sessions;
 use seamline_core::login::Login;
 use seamline_core::memory::{Account, Kind};
 use seamline_core::{Catalog, Result, SqlState};
@@ -23,7 +24,6 @@ use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
 use crate::lobby::{Lobby, Visit};
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
-use crate::registry::Registry;
 use crate::session::Settings;
 
 /// How long a connection waits to learn whether the cluster is open.
@@ -43,7 +43,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gat
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
-            let startup = greet(&mut wire, &tls, &gateway.sessions).await?;
+            let startup = greet(&mut wire, &tls, &gateway).await?;
             let (admitted, mut settings) = (log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?);
             admitted.iter().for_each(|(login, catalog)| settings.adopt(catalog, login));
             Ok::<_, Failure>((admitted.map(|(login, _)| login), settings))
@@ -68,7 +68,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, visit: Visit, gateway: Arc<Gat
 }
 
 /// Agrees on encryption and on a version. A client may also have come only to cancel another's statement.
-async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startup, Failure> {
+async fn greet(wire: &mut Wire, tls: &Tls, gateway: &Gateway) -> Result<Startup, Failure> {
     let mut needs_tls = tls.is_on();
     loop {
         match wire.receive().await? {
@@ -81,8 +81,10 @@ async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startu
             Frontend::SslNegotiation(Negotiation::None) => {}
             // Most drivers send this in the clear, whatever their session does.
             Frontend::CancelRequest(request) => {
-                if let Some(secret) = request.secret_key.as_i32() {
-                    registry.cancel(request.pid, secret);
+                if let Some(secret) = request.secret_key.as_i32()
+                    && !gateway.sessions.cancel(request.pid, secret)
+                {
+                    gateway.cluster.forward_cancel(request.pid, secret).await;
                 }
                 return Err(Failure::Disconnected);
             }
@@ -132,10 +134,6 @@ fn settings_of(startup: &Startup) -> Result<Settings> {
         match name.as_str() {
             "options" => asked.extend(options(value)?),
             "user" | "database" => {}
-            // This asks for no conversion, and psql sends it in the C locale.
-            "client_encoding" if value.eq_ignore_ascii_case("sql_ascii") => {}
-            // Drivers spell it with quotes, dashes or underscores, which PostgreSQL skips.
-            "client_encoding" => asked.push((name.clone(), value.replace(|c: char| !c.is_alphanumeric(), ""))),
             _ if name.starts_with("_pq_.") => {}
             _ => asked.push((name.clone(), value.clone())),
         }

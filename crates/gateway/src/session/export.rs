@@ -7,25 +7,27 @@ use super::rows::Rows;
 use crate::files::{Encoder, External, NewFile};
 use crate::guard::compute;
 
-/// Returns the number of rows. They are those of an `epoch`, unless some are uncommitted.
+type Written = (u64, Option<String>);
+
+/// Returns the number of rows, and any warning about their values. They are those of an `epoch`, unless some are uncommitted.
 pub async fn export(
     rows: Rows,
     epoch: Option<Epoch>,
     external: &External,
     path: &str,
     interrupt: &Interrupt,
-) -> Result<u64> {
-    let (file, count) = interrupt.guard(write(rows, epoch, external, path)).await?;
+) -> Result<Written> {
+    let (file, written) = interrupt.guard(write(rows, epoch, external, path)).await?;
     tokio::select! {
         biased;
-        published = file.publish() => published.map(|()| count),
+        published = file.publish() => published.map(|()| written),
         cause = interrupt.raised() => {
             Err(SqlState::OUTCOME_UNKNOWN.error(format!("{}; but the file may still appear", cause.message)))
         }
     }
 }
 
-async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: &str) -> Result<(NewFile, u64)> {
+async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: &str) -> Result<(NewFile, Written)> {
     let (mut encoder, mut count) = (Encoder::new(&rows.fields, epoch)?, 0);
     let mut file = NewFile::create(external, path).await?;
     while let Some(batch) = rows.next(usize::MAX).await? {
@@ -36,8 +38,9 @@ async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: 
             file.append(part).await?;
         }
     }
+    let warning = encoder.warning();
     for part in compute(move || encoder.finish()).await? {
         file.append(part).await?;
     }
-    Ok((file, count))
+    Ok((file, (count, warning)))
 }

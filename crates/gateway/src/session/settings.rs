@@ -46,6 +46,8 @@ const MESSAGE_LEVELS: &[&str] =
     &["debug", "debug1", "debug2", "debug3", "debug4", "debug5", "log", "info", "notice", "warning", "error"];
 /// Every commit is as durable as the strongest of these asks.
 const COMMIT_LEVELS: &[&str] = &["on", "true", "1", "off", "false", "0", "local", "remote_write", "remote_apply"];
+/// Without punctuation. `SQL_ASCII` asks for no conversion, and psql sends it in the C locale.
+const ENCODINGS: &[&str] = &["utf8", "unicode", "sqlascii"];
 const UTC_NAMES: &[&str] = &["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"];
 
 /// Settings of PostgreSQL's that are lacking here, by how their names begin. They are not misspelt.
@@ -106,7 +108,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("atomic_blocks", "on", Domain::Only(&["on", "true"])),
     ("bytea_output", "hex", Domain::Only(&["hex"])),
     ("check_function_bodies", "on", Domain::Boolean),
-    ("client_encoding", "UTF8", Domain::Only(&["utf8", "utf-8", "unicode"])),
+    ("client_encoding", "UTF8", Domain::Only(ENCODINGS)),
     ("DateStyle", "ISO, MDY", Domain::Only(&["iso", "iso, mdy", "iso,mdy"])),
     ("extra_float_digits", "1", Domain::FloatDigits),
     // Ends a session that is left idle in a block, which frees what the block holds; the gain was not measured. Off as
@@ -354,7 +356,11 @@ fn canonical(name: &str, value: &str) -> Result<String> {
     let invalid = |wanted: &str| {
         SqlState::INVALID_ARGUMENT.error(format!("invalid value for parameter \"{name}\": \"{value}\"; give {wanted}"))
     };
-    let word = value.trim().to_lowercase();
+    let mut word = value.trim().to_lowercase();
+    if name.eq_ignore_ascii_case("client_encoding") {
+        // Drivers spell it with quotes, dashes or underscores, which PostgreSQL skips.
+        word.retain(char::is_alphanumeric);
+    }
     match domain {
         Domain::Boolean => match &*word {
             "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".into()),

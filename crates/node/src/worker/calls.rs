@@ -51,6 +51,8 @@ enum Call {
     OnDisk(Vec<Extent>),
     /// For its [`TaskRunner`](seamline_core::cluster::TaskRunner). Answered with a `Result<Bytes>`.
     Task(Bytes),
+    /// The protocol's cancel request, with its pid and its secret. Answered with a `Result<bool>`: whether a session has both.
+    Cancel(i32, i32),
 }
 
 /// What becomes of a write that was passed on.
@@ -104,6 +106,10 @@ impl Calls {
 
     pub(super) async fn signal(&self, address: &PeerAddress, pid: i32, signal: Signal) -> Result<bool> {
         self.ask(address, Call::Signal(pid, signal)).await
+    }
+
+    pub(super) async fn cancel(&self, address: &PeerAddress, pid: i32, secret: i32) -> Result<bool> {
+        self.ask(address, Call::Cancel(pid, secret)).await
     }
 
     pub(super) async fn on_disk(&self, address: &PeerAddress, extents: Vec<Extent>) -> Result<Vec<Option<Bytes>>> {
@@ -186,6 +192,7 @@ impl Shared {
                 Call::Scans => sender.send(&self.own_scans()).await,
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
                 Call::Sessions => sender.send(&Result::<_>::Ok(self.own_sessions())).await,
+                Call::Cancel(pid, secret) => sender.send(&Result::<_>::Ok(self.cancel_own_session(pid, secret))).await,
                 Call::Signal(pid, signal) => sender.send(&Result::<_>::Ok(self.signal_own_session(pid, signal))).await,
                 Call::OnDisk(extents) => sender.send(&Result::<_>::Ok(self.host.store.on_disk(&extents).await)).await,
                 Call::Write(write) => {

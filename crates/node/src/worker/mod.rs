@@ -495,6 +495,14 @@ impl Cluster for Worker {
         self.0.signal_session(session, signal).await
     }
 
+    fn session_pids(&self) -> std::ops::RangeInclusive<i32> {
+        sessions::pids_of(&self.0.me.addresses.peer)
+    }
+
+    async fn forward_cancel(&self, pid: i32, secret: i32) {
+        self.0.forward_cancel(pid, secret).await
+    }
+
     fn check_included(&self) -> Result<()> {
         self.0.check_included()
     }

@@ -23,6 +23,11 @@ impl LivePeers {
         self.0.send_replace(Some(addresses));
     }
 
+    /// All of them; or none, until a leader has named them.
+    pub(super) fn addresses(&self) -> BTreeSet<PeerAddress> {
+        self.0.borrow().clone().unwrap_or_default()
+    }
+
     /// Does `work`, which depends on the worker at `address`, unless that is or becomes known to be out of reach.
     pub(super) async fn unless_gone<T>(
         &self,

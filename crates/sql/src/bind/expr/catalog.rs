@@ -45,7 +45,16 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "format_type" => sql(&[&[OID, Int]], FORMAT_TYPE),
         "pg_get_userbyid" => vec![Signature::lookup(&[OID], Text, names::role)],
         "pg_table_is_visible" => vec![Signature::lookup(&[OID], Boolean, names::is_visible)],
-        "pg_type_is_visible" | "pg_function_is_visible" | "pg_collation_is_visible" => sql(&[&[OID]], "true"),
+        "pg_type_is_visible"
+        | "pg_function_is_visible"
+        | "pg_collation_is_visible"
+        | "pg_conversion_is_visible"
+        | "pg_operator_is_visible"
+        | "pg_statistics_obj_is_visible"
+        | "pg_ts_config_is_visible"
+        | "pg_ts_dict_is_visible"
+        | "pg_ts_parser_is_visible"
+        | "pg_ts_template_is_visible" => sql(&[&[OID]], "true"),
         "pg_get_constraintdef" => or_pretty(names::constraint_definition, "pg_get_constraintdef(a)"),
         "pg_get_viewdef" => {
             let by_name = sql(&[&[Text], &[Text, Boolean]], "pg_get_viewdef(a::regclass)");
@@ -70,13 +79,19 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             none(&[&[OID], &[OID, Boolean]])
         }
         "pg_relation_is_publishable" => sql(&[&[RELATION]], "false"),
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" => {
-            sql(&[&[OID], &[Text]], "NULL::bigint")
-        }
+        "pg_tablespace_location" => sql(&[&[OID]], "''::text"),
+        "pg_tablespace_size"
+        | "pg_indexes_size"
+        | "pg_table_size"
+        | "pg_relation_size"
+        | "pg_total_relation_size"
+        | "pg_database_size" => sql(&[&[OID], &[Text]], "NULL::bigint"),
         "pg_size_pretty" => {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
+        "pg_char_to_encoding" => sql(&[&[Text]], "CASE upper(a) WHEN 'UTF8' THEN 6 ELSE -1 END"),
+        "getdatabaseencoding" => sql(&[&[]], "'UTF8'::name"),
         "pg_my_temp_schema" => sql(&[&[]], "coalesce(to_regnamespace('pg_temp_' || pg_backend_pid())::oid, 0::oid)"),
         "pg_is_other_temp_schema" => {
             sql(&[&[OID]], "starts_with(a::regnamespace::text, 'pg_temp_') AND a <> pg_my_temp_schema()")
@@ -130,18 +145,23 @@ impl Binder<'_> {
 
     /// The OID of the object that a text names, or NULL.
     pub(in crate::bind) fn find_object(&self, kind: Object, mut name: Scalar) -> Result<Scalar> {
+        let is_computed = name.as_literal().is_none();
         if let Some(Some(written)) = name.as_literal() {
             let normal = match kind {
                 Object::Type => reparse(written, |parser| parser.parse_data_type())
                     .and_then(|ty: DataType| sql_type(&ty))
                     .map(|ty| ty.unbounded().to_string()),
                 _ => reparse(written, |parser| parser.parse_object_name(false)).map(|name| {
-                    Vec::from_iter(name.0.iter().filter_map(|part| Some(quote(&fold(part.as_ident()?))))).join(".")
+                    let parts = Vec::from_iter(name.0.iter().filter_map(|part| Some(quote(&fold(part.as_ident()?)))));
+                    let has_database = parts.len() == 3 && parts[0] == names::DATABASE;
+                    parts[has_database.into()..].join(".")
                 }),
             };
             name = normal.map_or(name, |normal| Scalar::literal(Type::Text, normal));
         }
-        Ok(self.lookup(vec![name], |catalog, path| names::written(kind, catalog, path))?.cast(Type::Oid(kind)))
+        Ok(self
+            .lookup(vec![name], |catalog, path| names::written(kind, is_computed, catalog, path))?
+            .cast(Type::Oid(kind)))
     }
 
     /// The OID that a text gives, by a name or as a number.

@@ -70,6 +70,11 @@ impl Binder<'_> {
         match role.as_literal().flatten() {
             _ if !role.ty.is_text() => Ok(role),
             Some("public") => Ok(Scalar::literal(Type::Text, access::PUBLIC)),
+            // psql asks about this role of PostgreSQL's. Here only an admin sees all that it would.
+            Some("pg_read_all_stats") => Ok(Scalar::literal(
+                Type::Text,
+                access::role_oid(self.context.catalog, &seamline_core::access::Principal::ADMIN),
+            )),
             Some(name) => {
                 // An open cluster's clients go by any name.
                 let is_own = (self.context.setting)("session_authorization").is_some_and(|own| own == name);

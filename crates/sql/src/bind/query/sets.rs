@@ -17,7 +17,7 @@ use crate::parse::{KEYWORDS, fold};
 use crate::rel::{Rel, Source};
 use crate::scalar::{Arrays, Documents, Function, Scalar, Var};
 use crate::value::rows::reader;
-use crate::value::{Interval, Type, array};
+use crate::value::{Interval, Object, Type, array};
 
 /// In microseconds, about 300 years. After a longer step than this, the first value that is left out may be no timestamp, which is an error.
 const MAX_EVEN_STEP: i128 = 10i128.pow(16);
@@ -27,7 +27,16 @@ type Set = Vec<(Option<&'static str>, Scalar)>;
 
 /// The value that the function `name` returns for an element of one of its columns. No array has arrays, so those are in it as text.
 fn member(name: &str, element: Var) -> Scalar {
-    Scalar::from(element).cast(if name == "regexp_matches" { Type::TEXTS } else { element.ty })
+    Scalar::from(element).cast(match name {
+        "regexp_matches" => Type::TEXTS,
+        "pg_partition_ancestors" | "pg_partition_tree" if element.ty == Type::OID => Type::Oid(Object::Relation),
+        _ => element.ty,
+    })
+}
+
+/// A set without rows.
+fn empty(columns: &[(&'static str, Type)]) -> Result<Set> {
+    columns.iter().map(|&(name, ty)| Ok((Some(name), Scalar::literal(ty.array()?, "{}")))).collect()
 }
 
 impl Binder<'_> {
@@ -70,6 +79,17 @@ impl Binder<'_> {
             ],
             ("information_schema._pg_expandarray", [value @ Value::Typed(array)]) if is_array(value) => {
                 EXPANDED_FIELDS.map(Some).into_iter().zip([array.clone(), array.positions(Type::Int)]).collect()
+            }
+            // There are no partitions or extensions.
+            ("pg_partition_ancestors", [_]) if !self.in_view => empty(&[("relid", Type::OID)])?,
+            ("pg_partition_tree", [_]) if !self.in_view => empty(&[
+                ("relid", Type::OID),
+                ("parentrelid", Type::OID),
+                ("isleaf", Type::Boolean),
+                ("level", Type::Int),
+            ])?,
+            ("pg_available_extensions", []) if !self.in_view => {
+                empty(&[("name", Type::Name), ("default_version", Type::Text), ("comment", Type::Text)])?
             }
             ("pg_get_keywords", []) if !self.in_view => {
                 let words = Vec::from_iter(KEYWORDS.split_whitespace());

@@ -10,11 +10,15 @@ use seamline_core::{Catalog, RelationId};
 use super::access::{items, roles};
 use super::objects::{
     ARRAY_IN, Class, PG_CATALOG, classes, comments, id_of, indexes, of_kind, receiver, relations, schema_oid, schemas,
+    type_name,
 };
 use crate::introspect::definition;
 use crate::parse::{FunctionBody, quote, quote_qualified, quote_relation};
 use crate::value::{Object, Type};
 use seamline_core::access::{Acl, Principal, Privileges};
+
+/// The name of the one database.
+pub const DATABASE: &str = "seamline";
 
 /// Pairs of a function's arguments, as text with spaces between, and its result.
 pub type Entries = Vec<(String, String)>;
@@ -23,9 +27,22 @@ fn entry(key: impl ToString, value: impl ToString) -> (String, String) {
     (key.to_string(), value.to_string())
 }
 
+fn schema_of<'a>(class: &Class, catalog: &'a Catalog) -> &'a str {
+    schemas(catalog).find(|schema| schema.0 == class.schema).expect("one of the schemas").1
+}
+
 fn qualified(class: &Class, catalog: &Catalog) -> String {
-    let schema = schemas(catalog).find(|schema| schema.0 == class.schema).expect("one of the schemas").1;
-    format!("{}.{}", quote(schema), quote(&class.name))
+    format!("{}.{}", quote(schema_of(class, catalog)), quote(&class.name))
+}
+
+/// The ways in which a query puts a name together from its `parts`: with `quote_ident`, or with quotes around each. It may leave out
+/// the first parts, but keeps at least so many.
+fn spellings(parts: &[&str], fewest: usize) -> Vec<String> {
+    let always = |part: &str| format!("\"{}\"", part.replace('"', "\"\""));
+    let both = |kept: &[&str]| {
+        [Vec::from_iter(kept.iter().map(|it| quote(it))), Vec::from_iter(kept.iter().map(|it| always(it)))]
+    };
+    (0..=parts.len() - fewest).flat_map(|first| both(&parts[first..])).map(|parts| parts.join(".")).collect()
 }
 
 /// All classes, each with whether its bare name finds it on the search path.
@@ -56,9 +73,24 @@ pub fn shown(kind: Object, catalog: &Catalog, path: &[String]) -> Entries {
     entries
 }
 
-/// The OID for each way to write an object's name, in lower case and with no more quotes than it needs.
-pub fn written(kind: Object, catalog: &Catalog, path: &[String]) -> Entries {
+/// The OID for each way to write an object's name, in lower case and with no more quotes than it needs. A name that `is_computed`
+/// can't be put in that form first, so it has its other [`spellings`] too.
+pub fn written(kind: Object, is_computed: bool, catalog: &Catalog, path: &[String]) -> Entries {
+    let each = |names: Vec<String>, oid: u32| names.into_iter().map(move |name| entry(name, oid));
     let others = match kind {
+        Object::Relation if is_computed => {
+            let of_class = |(class, is_visible): (Class, bool)| {
+                let parts = [DATABASE, schema_of(&class, catalog), &class.name];
+                each(spellings(&parts, if is_visible { 1 } else { 2 }), class.oid)
+            };
+            with_visibility(catalog, path).into_iter().flat_map(of_class).collect()
+        }
+        Object::Schema if is_computed => {
+            schemas(catalog).flat_map(|(oid, name)| each(spellings(&[name], 1), oid)).collect()
+        }
+        Object::Type => {
+            Type::all().flat_map(|ty| each(spellings(&["pg_catalog", &type_name(ty)], 1), ty.oid())).collect()
+        }
         Object::Relation => classes(catalog).iter().map(|class| entry(qualified(class, catalog), class.oid)).collect(),
         Object::Function => vec![entry("pg_catalog.array_in", ARRAY_IN)],
         _ => Vec::new(),

@@ -43,6 +43,11 @@ pub fn receiver(ty: Type) -> (u32, String) {
     }
 }
 
+/// A type's `typname`.
+pub fn type_name(ty: Type) -> String {
+    format!("{}{}", if matches!(ty, Type::Array(_)) { "_" } else { "" }, ty.short_name())
+}
+
 /// The OID of a schema that relations can be in.
 pub fn schema_oid(name: &str) -> u32 {
     if name == name::PUBLIC { PUBLIC } else { crc32fast::hash(name.as_bytes()) >> 3 | 1 << 29 }

@@ -13,7 +13,7 @@ use seamline_core::{Catalog, Result};
 use super::access::{granted_items, items, role_oid, roles};
 use super::objects::{
     ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SEAMLINE, attribute_number, catalog_oid, classes, comments, id_of,
-    indexes, of_kind, oid, receiver, relations, schema_oid, schemas,
+    indexes, of_kind, oid, receiver, relations, schema_oid, schemas, type_name,
 };
 use super::{CatalogTable, dump};
 use crate::introspect::definition::{self, Rewrite, serial_default};
@@ -83,7 +83,7 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
         "pg_attribute" => classes(catalog).iter().flat_map(|class| attributes(class, is_dumped)).collect(),
         "pg_attrdef" => defaults(catalog, is_dumped),
         "pg_collation" => {
-            let row = |it| row![oid: collation_oid(it), collname: it.name(), collnamespace: PG_CATALOG, collowner: 10, collencoding: -1];
+            let row = |it| row![oid: collation_oid(it), collname: it.name(), collcollate: it.name(), collctype: it.name(), collnamespace: PG_CATALOG, collowner: 10, collencoding: -1];
             [Collation::C, Collation::CUtf8].map(row).into()
         }
         "pg_type" => Type::all().map(type_row).collect(),
@@ -131,6 +131,7 @@ fn rows(table: &str, catalog: &Catalog, is_dumped: bool) -> Vec<Row> {
         "pg_language" if is_dumped => vec![row![oid: SQL_LANGUAGE, lanname: "sql", lanispl: false]],
         "pg_proc" if is_dumped => of_kind(catalog, Noun::Function).map(|it| function(catalog, it)).collect(),
         "pg_am" => vec![row![oid: HEAP, amname: "heap", amtype: 't'], row![oid: BTREE, amname: "btree", amtype: 'i']],
+        "pg_tablespace" => vec![row![oid: 1663, spcname: "pg_default"]],
         "pg_database" => vec![owner_and_grants(catalog, &Securable::Database, "datdba", "datacl")],
         "pg_description" | "pg_shdescription" => {
             let listed = comments(catalog).filter(|(of, ..)| (*of == "pg_database") == (table == "pg_shdescription"));
@@ -326,7 +327,7 @@ fn type_row(ty: Type) -> Row {
     };
     row![
         oid: ty.oid(),
-        typname: format!("{}{}", if is_array { "_" } else { "" }, ty.short_name()),
+        typname: type_name(ty),
         typlen: ty.size(),
         typcategory: category,
         typstorage: storage(ty),
