@@ -166,6 +166,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [history-markers](history-markers.md) | what ties a copy to one history |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
+| [iceberg-sink](iceberg-sink.md) | position deletes without an index, compaction within each commit, and garbage that is known by its name |
 | [sink-ownership](sink-ownership.md) | whose topic it is |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |

@@ -10,8 +10,11 @@
 //! 4. Only the cluster that owns a source touches its upstream. A copy of that cluster doesn't own it.
 
 mod expiry;
+mod exported;
+mod iceberg;
 mod job;
 mod kafka;
+mod ledger;
 mod moment;
 mod options;
 mod ownership;
@@ -29,7 +32,9 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
+use seamline_lakehouse::Warehouse;
 
+pub use self::exported::{NUMERIC_DIGITS, Numerics, exported};
 pub use self::kafka::json;
 use self::options::Options;
 pub use self::options::{Altered, Defined};
@@ -99,10 +104,12 @@ pub async fn define_sink(
     options: Vec<(String, Secret)>,
     catalog: &Catalog,
     vault: &Vault,
+    external: &dyn Warehouse,
     dropped: &[Arc<Relation>],
 ) -> Result<()> {
     let mut options = Options::new(options)?;
-    match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
+    match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR, iceberg::CONNECTOR])? {
+        Some(iceberg::CONNECTOR) => iceberg::define(sink, options, catalog, vault, external).await,
         Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, catalog, vault, dropped).await,
         Some(_) => kafka::sink::define(sink, options, catalog, vault).await,
         None => Err(options::missing("connector")),

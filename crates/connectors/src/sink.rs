@@ -45,11 +45,12 @@ pub async fn check_own(sink: &Sink, vault: &Vault) -> Result<()> {
     Err(SqlState::NOT_READY.error("the sink belongs to the cluster that this one is a copy of; create it anew"))
 }
 
-/// Sends commit after commit over one connection, until that fails or the sink is dropped.
+/// Sends commit after commit over one connection, until that fails or the sink is dropped. Changes are kept for `retention`.
 pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
     job: &Job,
     cluster: &dyn Cluster,
     id: RelationId,
+    retention: Duration,
     connect: impl FnOnce(Arc<Relation>, Arc<dyn Snapshot>) -> F,
 ) -> Result<()> {
     let snapshot = job.source_writer.snapshot().await?;
@@ -59,8 +60,8 @@ pub async fn session<D: Destination, F: Future<Output = Result<D>>>(
     job.report_lag(id, None, None);
     let work = async {
         // Before the destination is tried, so that the changes are kept while it is down.
-        let destination = connect(sink, retained(job, cluster, id).await?).await?;
-        send_commits(job, cluster, id, destination, &mut stored).await
+        let destination = connect(sink, retained(job, cluster, id, retention).await?).await?;
+        send_commits(job, cluster, id, retention, destination, &mut stored).await
     };
     let Err(error) = work.await else { return Ok(()) };
     if error.state != SqlState::UNAVAILABLE {
@@ -107,13 +108,14 @@ async fn send_commits(
     job: &Job,
     cluster: &dyn Cluster,
     id: RelationId,
+    retention: Duration,
     mut destination: impl Destination,
     stored: &mut StoredTrouble<'_>,
 ) -> Result<()> {
     loop {
         destination.begin().await?;
         // Only now, so that no other worker can have recorded a later commit of this history.
-        let (began, snapshot) = (Instant::now(), retained(job, cluster, id).await?);
+        let (began, snapshot) = (Instant::now(), retained(job, cluster, id, retention).await?);
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
@@ -152,11 +154,11 @@ pub async fn changes_since(
 /// The latest commit, after any renewal that was due of the lease on the changes that a sink reads.
 ///
 /// It is of the job's own generation. A worker that has been replaced would otherwise send later rows than its successor, which undoes them.
-async fn retained(job: &Job, cluster: &dyn Cluster, sink: RelationId) -> Result<Arc<dyn Snapshot>> {
+async fn retained(job: &Job, cluster: &dyn Cluster, sink: RelationId, span: Duration) -> Result<Arc<dyn Snapshot>> {
     let snapshot = job.source_writer.snapshot().await?;
     let Some((relation, _)) = snapshot.catalog().get(sink).map(|sink| input(sink)) else { return Ok(snapshot) };
     let held = snapshot.catalog().retentions().get(&relation);
-    let Some(renewal) = Retention::renewal(held, RETENTION, snapshot.uptime()) else { return Ok(snapshot) };
+    let Some(renewal) = Retention::renewal(held, span, snapshot.uptime()) else { return Ok(snapshot) };
     cluster.command(Command::Retain(relation, renewal)).await?;
     job.source_writer.snapshot().await
 }

@@ -10,13 +10,14 @@ use futures::{Stream, StreamExt};
 use seamline_core::cluster::Cluster;
 use seamline_core::source_writer::SourceWriter;
 use seamline_core::{Epoch, RelationId, Result};
+use seamline_lakehouse::Warehouse;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::job::Job;
 use crate::ownership::disown_others;
 use crate::vault::Vault;
-use crate::{expiry, kafka, postgres};
+use crate::{expiry, iceberg, kafka, postgres};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const FOREIGN: &str = "to a worker that should read it, the store looks like a copy: give all workers the same --store, and see \
@@ -33,6 +34,7 @@ enum Work {
     Expiry(RelationId),
     PostgresSink(RelationId),
     KafkaSink(RelationId),
+    IcebergSink(RelationId),
     /// Saying that a table is down, as this worker would read for it but has another fingerprint than its owner.
     Foreign(RelationId),
 }
@@ -42,18 +44,25 @@ pub async fn run(
     source_writers: impl Stream<Item = Arc<dyn SourceWriter>>,
     cluster: Arc<dyn Cluster>,
     vault: Vault,
+    external: Arc<dyn Warehouse>,
     scratch: PathBuf,
 ) {
     let mut source_writers = pin!(source_writers);
     while let Some(source_writer) = source_writers.next().await {
         tokio::select! {
             () = source_writer.ended() => {}
-            () = supervise(&source_writer, &cluster, &vault, &scratch) => {}
+            () = supervise(&source_writer, &cluster, &vault, &external, &scratch) => {}
         }
     }
 }
 
-async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Cluster>, vault: &Vault, scratch: &Path) {
+async fn supervise(
+    source_writer: &Arc<dyn SourceWriter>,
+    cluster: &Arc<dyn Cluster>,
+    vault: &Vault,
+    external: &Arc<dyn Warehouse>,
+    scratch: &Path,
+) {
     let mut jobs = BTreeMap::new();
     loop {
         let Ok((epoch, wanted)) = assigned_work(&**source_writer, vault).await else {
@@ -72,6 +81,7 @@ async fn supervise(source_writer: &Arc<dyn SourceWriter>, cluster: &Arc<dyn Clus
                     Work::Topic(table, refreshes) => tokio::spawn(kafka::run(job, table, refreshes)),
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::KafkaSink(sink) => tokio::spawn(kafka::sink::run(job, cluster.clone(), sink)),
+                    Work::IcebergSink(sink) => tokio::spawn(iceberg::run(job, cluster.clone(), sink, external.clone())),
                     Work::PostgresSink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
                     Work::Foreign(table) => {
@@ -93,6 +103,7 @@ async fn assigned_work(source_writer: &dyn SourceWriter, vault: &Vault) -> Resul
         work.extend(relation.expiry.iter().map(|_| Work::Expiry(id)));
         work.extend(relation.sink.iter().map(|sink| match &*sink.connector {
             kafka::CONNECTOR => Work::KafkaSink(id),
+            iceberg::CONNECTOR => Work::IcebergSink(id),
             _ => Work::PostgresSink(id),
         }));
     }

@@ -21,9 +21,10 @@ pub use self::deletes::{DeleteCache, Deleted};
 pub use self::projection::Projection;
 pub use self::schema::{Column, Schema};
 pub use self::snapshot::{DataFile, Snapshot, Table};
-pub use self::storage::Storage;
+pub use self::storage::{Storage, Warehouse};
 
-const BAD_FILE_FORMAT: SqlState = SqlState::new("22P04");
+/// The state of an error about a damaged file.
+pub const BAD_FILE_FORMAT: SqlState = SqlState::new("22P04");
 
 fn unsupported(feature: impl Display) -> Error {
     SqlState::NOT_SUPPORTED.error(format!("{feature} is not supported"))

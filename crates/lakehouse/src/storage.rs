@@ -7,8 +7,8 @@ use bytes::Bytes;
 use seamline_core::{Result, SqlState};
 
 /// How many metadata files are fetched at once, and how large they may be together.
-const FILES_AT_ONCE: usize = 16;
-const BYTES_AT_ONCE: u64 = 8 << 20;
+pub const FILES_AT_ONCE: usize = 16;
+pub const BYTES_AT_ONCE: u64 = 8 << 20;
 
 /// The files that may be read, by absolute path or `s3://` URL, without escapes. Calls block. A missing file is `58P01`.
 pub trait Storage: Send + Sync {
@@ -25,6 +25,21 @@ pub trait Storage: Send + Sync {
     fn read(&self, url: &str) -> Result<Bytes> {
         Ok(self.read_all(&[url.into()])?.remove(0))
     }
+}
+
+/// The places in which tables may be written, and their catalogs.
+pub trait Warehouse: Storage {
+    /// A catalog's address in its normal form, if it may be asked.
+    fn catalog(&self, address: &str) -> Result<String>;
+
+    /// Fails unless files may be written beneath a URL.
+    fn check(&self, url: &str) -> Result<()>;
+
+    /// Stores new files, so that they outlast a crash. One whose write has failed may be left incomplete.
+    fn write_all(&self, files: Vec<(String, Bytes)>) -> Result<()>;
+
+    /// Deletes those of these files that exist.
+    fn delete_all(&self, urls: &[String]) -> Result<()>;
 }
 
 /// The contents of many files, given with their sizes. Only a few small ones are held at a time, or one large one.

@@ -77,7 +77,7 @@ fn size(text: &str) -> Result<u64, &'static str> {
 /// Where `COPY` may read files.
 #[derive(Args)]
 pub struct ExternalPlaces {
-    /// A folder or an s3://bucket/prefix in which COPY may read and create files, or the URL of an Iceberg REST catalog that it may ask. All workers need the same. It can be repeated
+    /// A folder or an s3://bucket/prefix in which COPY and Iceberg sinks may read and write files, or the URL of an Iceberg REST catalog that they may ask. All workers need the same. It can be repeated
     #[arg(long, value_name = "URL", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub external: Vec<String>,
 }

@@ -14,9 +14,9 @@ use super::decode::Decoded;
 use super::history_token::LastReads;
 use super::reread::Reread;
 use super::row_key::row_keys;
-use super::sink::ledger::{Ledger, hash};
 use super::sink::topic::Ranges;
 use super::stop;
+use crate::ledger::{Ledger, hash};
 use crate::moment::Moment;
 
 /// How often the topic is read up to its present end. During one read, a key's message may give way to a later one behind that end.

@@ -50,4 +50,5 @@ mod upgrade;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::format::json;
+pub use self::row_key::row_keys;
 pub use self::session::run;

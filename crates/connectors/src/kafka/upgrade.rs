@@ -14,8 +14,8 @@ use super::format::Doubt;
 use super::history_token::LastReads;
 use super::reread::Reread;
 use super::row_key::row_keys;
-use super::sink::ledger::{Hash, hash};
 use super::sink::topic::Ranges;
+use crate::ledger::{Hash, hash};
 
 /// How many offsets of each partition are [the latest](Extent::Latest).
 const LATEST_OFFSETS: u64 = 1000;

@@ -3,19 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, ListArray, RecordBatch, StringArray, new_empty_array};
-use arrow::buffer::OffsetBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{self, DataType, Schema, SchemaRef, TimeUnit};
+use arrow::array::{RecordBatch, new_empty_array};
+use arrow::datatypes::{self, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use seamline_connectors::{NUMERIC_DIGITS, Numerics, exported};
 use seamline_core::batches::bytes_of;
 use seamline_core::{Epoch, Error, Result, SqlState, memory};
-use seamline_sql::{Field, Lists, Type, numeric_as_decimal};
+use seamline_sql::{Field, Type};
 
 /// The key, among a file's metadata, of the epoch that it was read at.
 const EPOCH_KEY: &str = "seamline.epoch";
@@ -26,8 +25,6 @@ const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
 const MIN_PART_BYTES: usize = 5 << 20;
 /// The bytes of rows that are encoded at a time. The writer copies them several times before it looks at its limits.
 const SLICE_BYTES: usize = 256 << 10;
-/// The precision and the scale of a `numeric` that has none: Spark's default. A file's types are fixed before its rows are known.
-const NUMERIC_DIGITS: (u8, u8) = (38, 18);
 
 pub struct Encoder {
     writer: ArrowWriter<Vec<u8>>,
@@ -41,7 +38,8 @@ pub struct Encoder {
 impl Encoder {
     pub fn new(fields: &[Field], epoch: Option<Epoch>) -> Result<Self> {
         let column = |Field { name, ty }: &Field| {
-            let nothing = exported(&new_empty_array(&ty.data_type()), *ty, &mut false)?;
+            let nothing =
+                exported(&new_empty_array(&ty.data_type()), *ty, &mut Numerics::AsDecimals { is_rounded: &mut false })?;
             Ok(datatypes::Field::new(name, nothing.data_type().clone(), true))
         };
         let schema = Arc::new(Schema::new(fields.iter().map(column).collect::<Result<Vec<_>>>()?));
@@ -85,7 +83,7 @@ impl Encoder {
     fn write_slice(&mut self, rows: &RecordBatch) -> Result<()> {
         let columns = rows.columns().iter().zip(&self.types).zip(self.schema.fields()).map(|((values, &ty), field)| {
             let (name, mut is_rounded) = (field.name(), false);
-            let values = exported(values, ty, &mut is_rounded);
+            let values = exported(values, ty, &mut Numerics::AsDecimals { is_rounded: &mut is_rounded });
             self.rounded.extend(is_rounded.then(|| name.clone()));
             values.map_err(|error| error.state.error(format!("column \"{name}\": {}", error.message)))
         });
@@ -109,43 +107,6 @@ impl Encoder {
 fn parts_of(encoded: Vec<u8>, part_bytes: usize) -> Vec<Bytes> {
     let encoded = Bytes::from(encoded);
     encoded.chunks(part_bytes).map(|part| encoded.slice_ref(part)).collect()
-}
-
-/// A column as other programs read it. A type that Parquet lacks goes as its text. Sets `is_rounded` if a value loses digits.
-fn exported(values: &ArrayRef, ty: Type, is_rounded: &mut bool) -> Result<ArrayRef> {
-    use Type::*;
-    Ok(match ty {
-        Boolean | SmallInt | Int | BigInt | Real | Double | Decimal { .. } => values.clone(),
-        Text | Varchar(_) | Bytea | Date | Timestamp => values.clone(),
-        Numeric => {
-            let (precision, scale) = NUMERIC_DIGITS;
-            let mut decimal = |stored: &[u8]| {
-                let (value, is_exact) = numeric_as_decimal(stored, precision, scale).ok_or_else(|| {
-                    SqlState::OUT_OF_RANGE.error(format!(
-                        "a value is NaN, or too large for Parquet's decimal({precision}, {scale}); \
-                         cast it to numeric(p, s), double precision or text"
-                    ))
-                })?;
-                *is_rounded |= !is_exact;
-                Result::<_>::Ok(value)
-            };
-            let decimals = values.as_binary::<i64>().iter().map(|stored| stored.map(&mut decimal).transpose());
-            Arc::new(decimals.collect::<Result<Decimal128Array>>()?.with_precision_and_scale(precision, scale as i8)?)
-        }
-        TimestampTz => {
-            let in_utc = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
-            arrow::array::make_array(values.to_data().into_builder().data_type(in_utc).build()?)
-        }
-        Time => cast(values, &DataType::Time64(TimeUnit::Microsecond))?,
-        _ if let Some(element) = ty.element() => {
-            let Lists { values: elements, rows } = Lists::new(ty, values)?;
-            let elements = exported(&elements, element, is_rounded)?;
-            let offsets = OffsetBuffer::from_lengths(rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
-            let field = datatypes::Field::new("element", elements.data_type().clone(), true);
-            Arc::new(ListArray::try_new(field.into(), offsets, elements, values.nulls().cloned())?)
-        }
-        _ => Arc::new(StringArray::from_iter((0..values.len()).map(|row| ty.to_text(values, row)))),
-    })
 }
 
 fn failed(error: ParquetError) -> Error {

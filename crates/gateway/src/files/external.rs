@@ -33,7 +33,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many ranges of one object are fetched at once.
 const CONCURRENT_RANGES: usize = 16;
 
-/// The places in which `COPY` may read and write files. By default there are none.
+/// The places in which `COPY` and Iceberg sinks may read and write files. By default there are none.
 #[derive(Clone, Default)]
 pub struct External {
     roots: Vec<Root>,

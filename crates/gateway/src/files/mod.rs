@@ -24,6 +24,7 @@ mod table;
 mod table_storage;
 mod task;
 mod text;
+mod warehouse;
 
 pub use self::export::Encoder;
 pub use self::external::{External, File};

@@ -130,13 +130,17 @@ impl Drop for Upload {
     }
 }
 
-/// Makes the folder too, unless a link leads out of `root` on the way.
-fn local_draft(root: &Path, folder: &str, name: &str) -> Result<Draft> {
+/// Returns its path, free of links. Fails if a link leads out of `root` on the way.
+pub(super) fn make_folder(root: &Path, folder: &str) -> Result<PathBuf> {
     if !Path::new(&resolved(folder)).starts_with(root) {
         return Err(forbidden(folder));
     }
     fs::create_dir_all(folder).map_err(|error| failed(folder, error))?;
-    let target = inside(root, folder)?;
+    inside(root, folder)
+}
+
+fn local_draft(root: &Path, folder: &str, name: &str) -> Result<Draft> {
+    let target = make_folder(root, folder)?;
     let file =
         tempfile::Builder::new().prefix(".seamline-").permissions(Permissions::from_mode(0o666)).tempfile_in(&target);
     Ok(Draft::Local(file.map_err(|error| failed(folder, error))?, target.join(name)))
@@ -150,6 +154,6 @@ fn unconfirmed(url: &str, error: impl std::fmt::Display) -> Error {
     SqlState::OUTCOME_UNKNOWN.error(format!("\"{url}\" may or may not have been written: {error}"))
 }
 
-fn failed(url: &str, error: impl std::fmt::Display) -> Error {
+pub(super) fn failed(url: &str, error: impl std::fmt::Display) -> Error {
     IO_ERROR.error(format!("could not write \"{url}\": {error}"))
 }

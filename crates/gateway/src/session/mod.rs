@@ -411,9 +411,10 @@ impl Session {
                 drop(snapshot);
                 interrupt.guard(self.cluster.await_admission()).await?;
                 let dropped = self.transaction().held.dropped_sinks();
-                interrupt
-                    .guard(seamline_connectors::define_sink(&mut relation, options, &catalog, &self.vault, &dropped))
-                    .await?;
+                let (vault, external) = (&self.vault, &self.files.external);
+                let defining =
+                    seamline_connectors::define_sink(&mut relation, options, &catalog, vault, external, &dropped);
+                interrupt.guard(Box::pin(defining)).await?;
                 self.run_or_hold(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
             }
             Statement::SetSinkPassword { commands, mut relation, password } => {

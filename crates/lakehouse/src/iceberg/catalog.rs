@@ -9,8 +9,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, RequestBuilder, StatusCode, redirect};
 use seamline_core::{Error, Result, SqlState};
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use url::{Url, form_urlencoded};
 
@@ -25,6 +25,7 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const UNIT_SEPARATOR: &str = "%1F";
 
 /// How a client proves who it is.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Login {
     /// It doesn't.
     Anonymous,
@@ -98,34 +99,64 @@ impl Catalog {
         catalog.secrets.extend(catalog.token.clone());
         let query =
             warehouse.map(|name| format!("?warehouse={}", utf8_percent_encode(name, ESCAPED))).unwrap_or_default();
-        let answer = catalog.ask(catalog.client.get(format!("{address}/v1/config{query}")), "its settings").await?;
+        let answer =
+            catalog.ask(catalog.client.get(format!("{address}/v1/config{query}")), "give its settings").await?;
         let Configuration { defaults, overrides } = serde_json::from_slice(&answer).unwrap_or_default();
         catalog.settings.extend(defaults.into_iter().chain(overrides).flatten());
         Ok(catalog)
     }
 
-    /// The current metadata of the table with a `name` such as `shop.orders`.
-    pub async fn load_table(&self, name: &str) -> Result<Metadata> {
+    /// The URLs of the list of tables that has the one with a `name` such as `shop.orders`, and of that table.
+    fn urls(&self, name: &str) -> Result<[String; 2]> {
         let levels = Vec::from_iter(name.split('.').map(|level| utf8_percent_encode(level, ESCAPED).to_string()));
         let Some((table, namespace)) =
             levels.split_last().filter(|it| !it.1.is_empty() && !levels.contains(&String::new()))
         else {
-            return Err(SqlState::INVALID_ARGUMENT.error("with CATALOG, name the table as 'namespace.table'"));
+            return Err(SqlState::INVALID_ARGUMENT.error("in a catalog, name the table as 'namespace.table'"));
         };
-        let setting = |name| self.settings.get(name).and_then(Value::as_str).filter(|it| !it.is_empty());
-        let prefix = setting("prefix").map(|prefix| format!("{}/", prefix.trim_matches('/'))).unwrap_or_default();
-        let namespace = namespace.join(setting("namespace-separator").unwrap_or(UNIT_SEPARATOR));
-        let path = format!("v1/{prefix}namespaces/{namespace}/tables/{table}");
-        if !stays_beneath(&path) {
+        let prefix = self.setting("prefix").map(|prefix| format!("{}/", prefix.trim_matches('/'))).unwrap_or_default();
+        let namespace = namespace.join(self.setting("namespace-separator").unwrap_or(UNIT_SEPARATOR));
+        let path = format!("v1/{prefix}namespaces/{namespace}/tables");
+        if !stays_beneath(&format!("{path}/{table}")) {
             return Err(
                 SqlState::FORBIDDEN.error(format!("the settings of the catalog {} lead out of it", self.address))
             );
         }
-        let request = self.client.get(format!("{}/{path}", self.address));
-        let answer = self.ask(request, &format!("the table \"{name}\"")).await?;
+        Ok([format!("{}/{path}", self.address), format!("{}/{path}/{table}", self.address)])
+    }
+
+    fn setting(&self, name: &str) -> Option<&str> {
+        self.settings.get(name).and_then(Value::as_str).filter(|it| !it.is_empty())
+    }
+
+    /// The answer to a request for a table.
+    pub(super) async fn get_table(&self, name: &str) -> Result<Vec<u8>> {
+        let [_, table] = self.urls(name)?;
+        self.ask(self.client.get(table), &format!("give the table \"{name}\"")).await
+    }
+
+    /// The answer to a `CreateTableRequest`.
+    pub(super) async fn create_table(&self, name: &str, request: &Value) -> Result<Vec<u8>> {
+        let [tables, _] = self.urls(name)?;
+        self.ask(self.post(tables, request), &format!("create the table \"{name}\"")).await
+    }
+
+    /// The answer to a `CommitTableRequest`. After any error, it may have been carried out all the same.
+    pub(super) async fn update_table(&self, name: &str, request: &Value) -> Result<Vec<u8>> {
+        let [_, table] = self.urls(name)?;
+        self.ask(self.post(table, request), &format!("confirm a commit to \"{name}\"")).await
+    }
+
+    fn post(&self, url: String, body: &Value) -> RequestBuilder {
+        self.client.post(url).header(CONTENT_TYPE, "application/json").body(body.to_string())
+    }
+
+    /// The current metadata of the table with a `name` such as `shop.orders`.
+    pub async fn load_table(&self, name: &str) -> Result<Metadata> {
+        let answer = self.get_table(name).await?;
         let outline: Outline = serde_json::from_slice(&answer).map_err(|error| damaged(name, error))?;
         // With these, a catalog hides rows or columns that the files have.
-        let planning = outline.config["scan-planning-mode"].as_str().or(setting("scan-planning-mode"));
+        let planning = outline.config["scan-planning-mode"].as_str().or(self.setting("scan-planning-mode"));
         if planning.is_some_and(|mode| mode.eq_ignore_ascii_case("server")) {
             return Err(unsupported("a table that needs server-side scan planning"));
         } else if outline.read_restrictions.as_object().is_some_and(|it| !it.is_empty()) {
@@ -145,14 +176,15 @@ impl Catalog {
             .extend_pairs(id.map(|id| ("client_id", id)))
             .finish();
         let request = self.client.post(format!("{}/v1/oauth/tokens", self.address));
-        let answer =
-            self.ask(request.header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form), "a token").await?;
+        let answer = self
+            .ask(request.header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form), "give a token")
+            .await?;
         let answer = serde_json::from_slice::<Value>(&answer).unwrap_or_default();
         let token = answer["access_token"].as_str().map(String::from);
-        token.ok_or_else(|| self.failure(SqlState::UNAUTHENTICATED, "a token", "its answer has none"))
+        token.ok_or_else(|| self.failure(SqlState::UNAUTHENTICATED, "give a token", "its answer has none"))
     }
 
-    /// The JSON object that answers a request for `what`.
+    /// The JSON object that answers a request to do `what`.
     async fn ask(&self, request: RequestBuilder, what: &str) -> Result<Vec<u8>> {
         let unreachable = |error: reqwest::Error| {
             let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
@@ -174,6 +206,7 @@ impl Catalog {
             StatusCode::UNAUTHORIZED => SqlState::UNAUTHENTICATED,
             StatusCode::FORBIDDEN => SqlState::FORBIDDEN,
             StatusCode::NOT_FOUND => SqlState::MISSING,
+            StatusCode::CONFLICT => SqlState::CONFLICT,
             _ => UNREACHABLE,
         };
         let answer = serde_json::from_slice::<Value>(&body).unwrap_or_default();
@@ -184,7 +217,7 @@ impl Catalog {
     fn failure(&self, state: SqlState, what: &str, reason: &str) -> Error {
         let secrets = self.secrets.iter().filter(|secret| !secret.is_empty());
         let reason = secrets.fold(reason.to_owned(), |reason, secret| reason.replace(secret, "********"));
-        state.error(format!("the catalog {} didn't give {what}: {reason:.1000}", self.address))
+        state.error(format!("the catalog {} didn't {what}: {reason:.1000}", self.address))
     }
 }
 

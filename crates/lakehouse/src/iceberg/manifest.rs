@@ -12,10 +12,11 @@ use crate::schema::Literal;
 use crate::storage::url_of;
 use crate::{damaged, unsupported};
 
-const ADDED: i64 = 1;
-const DELETED: i64 = 2;
+pub const EXISTING: i64 = 0;
+pub const ADDED: i64 = 1;
+pub const DELETED: i64 = 2;
 /// The field id of `file_path` in position delete files.
-const FILE_PATH_ID: i64 = 2_147_483_546;
+pub const FILE_PATH_ID: i64 = 2_147_483_546;
 
 /// An entry of a manifest list.
 pub struct Manifest {
@@ -105,7 +106,7 @@ impl Manifest {
     }
 }
 
-fn open<'a>(url: &str, bytes: &'a [u8]) -> Result<Reader<'a, &'a [u8]>> {
+pub fn open<'a>(url: &str, bytes: &'a [u8]) -> Result<Reader<'a, &'a [u8]>> {
     // It is the whole program's, so only the first call sets it.
     let _ = set_record_field_name_validator(Box::new(AnyName));
     Reader::new(bytes).map_err(|error| damaged(url, error))
@@ -148,13 +149,13 @@ fn content(file: &Record) -> Result<Content> {
 }
 
 /// A record in the file at `url`.
-struct Record<'a> {
-    url: &'a str,
-    value: &'a Value,
+pub struct Record<'a> {
+    pub url: &'a str,
+    pub value: &'a Value,
 }
 
 impl<'a> Record<'a> {
-    fn get(&self, name: &str) -> Option<&'a Value> {
+    pub fn get(&self, name: &str) -> Option<&'a Value> {
         let Value::Record(fields) = self.value else { return None };
         fields
             .iter()
@@ -163,15 +164,15 @@ impl<'a> Record<'a> {
             .filter(|it| !matches!(it, Value::Null))
     }
 
-    fn integer(&self, name: &str) -> Option<i64> {
+    pub fn integer(&self, name: &str) -> Option<i64> {
         integer(self.get(name)?)
     }
 
-    fn size(&self, name: &str) -> Option<u64> {
+    pub fn size(&self, name: &str) -> Option<u64> {
         self.integer(name)?.try_into().ok()
     }
 
-    fn text(&self, name: &str) -> Option<&'a str> {
+    pub fn text(&self, name: &str) -> Option<&'a str> {
         match self.get(name)? {
             Value::String(text) => Some(text),
             Value::Bytes(bytes) => str::from_utf8(bytes).ok(),
@@ -179,7 +180,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    fn items(&self, name: &str) -> &'a [Value] {
+    pub fn items(&self, name: &str) -> &'a [Value] {
         if let Some(Value::Array(items)) = self.get(name) { items } else { &[] }
     }
 
@@ -189,7 +190,7 @@ impl<'a> Record<'a> {
         bounds.find(|bound| bound.integer("key") == Some(FILE_PATH_ID))?.text("value")
     }
 
-    fn required<T>(&self, get: fn(&Self, &str) -> Option<T>, name: &str) -> Result<T> {
+    pub fn required<T>(&self, get: fn(&Self, &str) -> Option<T>, name: &str) -> Result<T> {
         get(self, name).ok_or_else(|| damaged(self.url, format!("an entry lacks its {name}")))
     }
 

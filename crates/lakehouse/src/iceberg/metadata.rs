@@ -27,6 +27,7 @@ pub struct Metadata {
     #[serde(skip)]
     pub(super) source: String,
     pub(super) table_uuid: Option<String>,
+    pub(super) last_sequence_number: Option<i64>,
     /// Version 1 may have only this and `partition_spec`, in place of the lists.
     schema: Option<StoredSchema>,
     schemas: Option<Vec<StoredSchema>>,

@@ -96,6 +96,7 @@ pub fn run(Options { identity, resources, zone, backfill_only }: Options) -> Res
             worker.source_writers(),
             Arc::new(worker.clone()),
             vault.clone(),
+            Arc::new(external.clone()),
             identity.dir,
         ));
         let gateway = Gateway::new(

@@ -12,7 +12,6 @@
 mod checkpoint;
 mod define;
 mod format;
-pub(super) mod ledger;
 mod ownership;
 mod partitions;
 mod producer;
@@ -48,7 +47,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
     let batch_bytes = BatchBytes::default();
     loop {
         let connect = |sink, snapshot| Connection::open(&job, id, sink, snapshot, batch_bytes.clone());
-        if let Err(error) = contained(session(&job, &*cluster, id, connect)).await {
+        if let Err(error) = contained(session(&job, &*cluster, id, RETENTION, connect)).await {
             job.report(id, Some(&error));
         }
         sleep(RETRY_AFTER).await;

@@ -24,7 +24,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::Digests;
 use super::format::Encoder;
-use super::ledger::{Entry, Hash, Ledger, hash};
 use super::ownership::{Overwrites, Writer};
 use super::partitions::partition_of;
 use super::producer::{BatchBytes, Producer};
@@ -32,6 +31,7 @@ use super::settings::SinkSettings;
 use super::topic::{Found, Ranges, Reached, Topic, check_wanted};
 use crate::kafka::brokers::Offsets;
 use crate::kafka::row_key::row_keys;
+use crate::ledger::{Entry, Hash, Ledger, hash};
 use crate::sink::{ChangeFeed, changes_since, input};
 use crate::vault::Vault;
 

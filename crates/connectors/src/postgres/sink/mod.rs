@@ -31,7 +31,7 @@ use super::TIMEOUT;
 use super::connection::{Connection, Purpose, for_client, within};
 use super::settings::Database;
 use crate::job::{Job, RETRY_AFTER, contained};
-use crate::sink::{Destination, changes_since, check_own, input, session};
+use crate::sink::{Destination, RETENTION, changes_since, check_own, input, session};
 use crate::vault::Vault;
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId) {
                 Ok(Transactions { receiver, record: None, skips_changes })
             }
         };
-        if let Err(error) = contained(session(job, &*cluster, id, connect)).await {
+        if let Err(error) = contained(session(job, &*cluster, id, RETENTION, connect)).await {
             report(&error);
             // The changes can be damaged while the rows are sound, as after a truncation, so the two are tried in turn.
             skips_changes = error.is_damage() && !skips_changes;

@@ -417,8 +417,8 @@ impl<'a> Binder<'a> {
                 return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a sink", relation.name)));
             };
             refuse([(
-                sink.connector == "kafka",
-                "ALTER SINK of a sink to Kafka, which can be dropped and created again,",
+                sink.connector != "postgres",
+                "ALTER SINK of a sink to Kafka or Iceberg, which can be dropped and created again,",
             )])?;
             if option == "password" {
                 password = Some(Secret(value.clone()));

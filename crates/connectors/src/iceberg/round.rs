@@ -1,0 +1,202 @@
+//! One round of a sink: the files that bring its table to a commit.
+//!
+//! The changes since the table's snapshot are netted by whole rows. Rows that remain added are appended. For those that remain
+//! removed, all rows with their keys' hashes are deleted. The table has at least the removed rows, so if no more were deleted, it was
+//! just those. If more were, as when two rows have one key, the round starts over and writes all rows. So the key decides only the cost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use foldhash::HashSet;
+use futures::{TryStreamExt, stream};
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::Selection;
+use seamline_core::source::Sink;
+use seamline_core::subscription::ChangeFeedEvent;
+use seamline_core::{Error, Position, RelationId, Result, SqlState};
+use seamline_lakehouse::iceberg::write::{Commit, Draft, KeyCache, Layout, Table, key_hashes};
+use seamline_lakehouse::{BAD_FILE_FORMAT, Warehouse};
+use seamline_sql::Type;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::ownership::SINK_ID;
+use super::settings::{Settings, columns, types};
+use crate::exported::{Numerics, exported};
+use crate::kafka::row_keys;
+use crate::ledger::{Entry, Hash, Ledger, hash};
+use crate::sink::{changes_since, input};
+
+/// In a snapshot's summary: the epoch whose rows it has, and the same with its history.
+const EPOCH: &str = "seamline.epoch";
+pub const POSITION: &str = "seamline.position";
+/// A row's place in a ledger is the hash of its key, followed by this many bits of the row's. So a slice has all rows of a key.
+const ROW_BITS: u32 = 63;
+/// The changes can't be applied to the table.
+const NEEDS_ALL_ROWS: SqlState = SqlState::SNAPSHOT_TOO_OLD;
+
+/// How many times a row has been added, less how many times it has been removed.
+struct Net(i64);
+
+impl Entry for Net {}
+
+/// It runs on a thread that may block.
+pub struct Round<'a> {
+    settings: &'a Settings,
+    table: &'a Table,
+    snapshot: &'a dyn Snapshot,
+    stopped: CancellationToken,
+    relation: RelationId,
+    /// The relation's columns that are sent.
+    columns: Vec<usize>,
+    types: Vec<Type>,
+    /// The places of the key among those, ascending.
+    key: Vec<usize>,
+    layout: Layout,
+}
+
+impl<'a> Round<'a> {
+    pub fn new(
+        settings: &'a Settings,
+        table: &'a Table,
+        snapshot: &'a dyn Snapshot,
+        sink: &Relation,
+        stopped: CancellationToken,
+    ) -> Result<Self> {
+        let (types, mut key) = (types(sink, snapshot.catalog()), sink.sink_columns(Sink::PRIMARY_KEY)?);
+        key.sort_unstable();
+        key.dedup();
+        let layout = Layout::new(&columns(sink, &types)?, Some(table))?;
+        let (relation, columns) = input(sink);
+        Ok(Self { settings, table, snapshot, stopped, relation, columns, types, key, layout })
+    }
+
+    /// None if the table needs no commit. It has the relation's rows as of `since`, if that is known.
+    pub fn run(
+        &self,
+        since: Option<Position>,
+        external: &Arc<dyn Warehouse>,
+        cache: &mut KeyCache,
+    ) -> Result<Option<Commit>> {
+        let mut reason = "the table's snapshot or schema is not the sink's own".to_owned();
+        if let Some(since) = since.filter(|_| self.layout.is_current(self.table)) {
+            let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
+            let has_changed = self.apply_changes(since, &mut draft);
+            match has_changed.and_then(|has_changed| has_changed.then(|| self.finish(draft)).transpose()) {
+                Err(error) if needs_all_rows(&error) => reason = error.message,
+                commit => return commit,
+            }
+        }
+        tracing::info!(table = self.table.name, "a sink writes all rows: {reason}");
+        *cache = KeyCache::default();
+        let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
+        let read = Read { relation: self.relation, selection: Selection::default(), columns: self.columns.clone() };
+        let mut batches = stream::select_all(self.wait(self.snapshot.read(read))?);
+        while let Some(rows) = self.wait(batches.try_next())? {
+            draft.append(&self.batch(rows.columns().iter())?)?;
+        }
+        self.finish(draft).map(Some)
+    }
+
+    /// Returns whether any row has changed.
+    fn apply_changes(&self, since: Position, draft: &mut Draft) -> Result<bool> {
+        let (mut ledger, mut has_changed) = (Ledger::new(), false);
+        loop {
+            self.each_change(since, |_, hashes, weights| {
+                for (&hash, weight) in hashes.iter().zip(weights) {
+                    ledger.entry(hash, || Net(0)).into_iter().for_each(|net| net.0 += weight);
+                }
+                Ok(())
+            })?;
+            ledger.entries.retain(|_, net| net.0 != 0);
+            if !ledger.entries.is_empty() {
+                if !std::mem::replace(&mut has_changed, true) {
+                    draft.inherit()?;
+                }
+                let (mut keys, mut removed) = (HashSet::default(), 0);
+                for (hash, net) in ledger.entries.extract_if(|_, net| net.0 < 0) {
+                    keys.insert((hash >> ROW_BITS) as u64);
+                    removed += net.0.unsigned_abs();
+                }
+                match draft.delete(&keys)? {
+                    Some(deleted) if deleted == removed => {}
+                    Some(_) => return Err(NEEDS_ALL_ROWS.error("several rows have one primary_key")),
+                    None => return Err(NEEDS_ALL_ROWS.error("its deletes take too much memory")),
+                }
+                self.append_added(since, &mut ledger, draft)?;
+            }
+            if !ledger.next_slice() {
+                return Ok(has_changed);
+            }
+        }
+    }
+
+    /// Appends each row of the ledger as many times as it was added.
+    fn append_added(&self, since: Position, ledger: &mut Ledger<Net>, draft: &mut Draft) -> Result<()> {
+        if !ledger.entries.is_empty() {
+            self.each_change(since, |rows, hashes, _| {
+                let times = hashes.iter().map(|hash| ledger.entries.remove(hash).map_or(0, |net| net.0 as usize));
+                let mut added = (0u32..).zip(times).flat_map(|(row, times)| std::iter::repeat_n(row, times)).peekable();
+                while added.peek().is_some() {
+                    let some = UInt32Array::from(Vec::from_iter(added.by_ref().take(rows.num_rows())));
+                    draft.append(&take_record_batch(rows, &some)?)?;
+                }
+                Ok(())
+            })?;
+        }
+        assert!(ledger.entries.is_empty(), "the changes between two commits are the same at each read");
+        Ok(())
+    }
+
+    /// Visits the changed rows with their places in a ledger and their weights.
+    fn each_change(
+        &self,
+        since: Position,
+        mut visit: impl FnMut(&RecordBatch, &[Hash], &[i64]) -> Result<()>,
+    ) -> Result<()> {
+        let Some(mut feed) = self.wait(changes_since(self.snapshot, self.relation, Some(since)))? else {
+            return Err(NEEDS_ALL_ROWS.error("the changes since its snapshot are not retained"));
+        };
+        let all = Vec::from_iter(0..self.columns.len());
+        while let Some(event) = self.wait(feed.try_next())? {
+            let ChangeFeedEvent::Changes(_, changes) = event else { continue };
+            let rows = self.batch(self.columns.iter().map(|&column| &changes.columns[column]))?;
+            let (keys, whole) = (key_hashes(rows.project(&self.key)?.columns())?, row_keys(rows.columns(), &all)?);
+            let places = keys
+                .iter()
+                .zip(&whole)
+                .map(|(&key, row)| (Hash::from(key) << ROW_BITS) | (hash(row.data()) % (1 << ROW_BITS)));
+            visit(&rows, &Vec::from_iter(places), &changes.weights)?;
+        }
+        Ok(())
+    }
+
+    fn batch<'c>(&self, columns: impl Iterator<Item = &'c ArrayRef>) -> Result<RecordBatch> {
+        let columns = columns.zip(&self.types).map(|(values, &ty)| exported(values, ty, &mut Numerics::AsText));
+        self.layout.batch(&columns.collect::<Result<Vec<_>>>()?)
+    }
+
+    fn finish(&self, draft: Draft) -> Result<Commit> {
+        let position = self.snapshot.lineage().position().expect("a commit");
+        let summary = [
+            (SINK_ID, self.settings.id.clone()),
+            (EPOCH, position.epoch.to_string()),
+            (POSITION, position.to_string()),
+        ];
+        let expired = self.table.to_expire(self.settings.keep_snapshots, |it| it.summary.contains_key(SINK_ID));
+        draft.finish(BTreeMap::from(summary.map(|(name, value)| (name.into(), value))), &expired)
+    }
+
+    fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let output = Handle::current().block_on(self.stopped.run_until_cancelled(future));
+        output.unwrap_or_else(|| Err(SqlState::CANCELLED.error("the sink has stopped")))
+    }
+}
+
+/// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged or missing.
+fn needs_all_rows(error: &Error) -> bool {
+    error.is_damage() || [NEEDS_ALL_ROWS, SqlState::MISSING, BAD_FILE_FORMAT].contains(&error.state)
+}
