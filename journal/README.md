@@ -26,6 +26,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [bands-and-arrays](bands-and-arrays.md) | subqueries over a band of time, and joins on arrays |
+| [recursive-views](recursive-views.md) | `WITH RECURSIVE`, unrolled level by level, and built again with more levels |
 | [truncation](truncation.md) | `min`, `max` and top N from each group's best rows, and refilling a group that runs out |
 | [rewritten-state](rewritten-state.md) | state that was rewritten without shrinking |
 | [join-state](join-state.md) | group joins, broadcast range joins, and a cheaper guard against overflow |

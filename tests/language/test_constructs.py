@@ -139,9 +139,8 @@ def test_views_and_reads_follow_their_tables(oracle):
                 oracle.cluster.sql("FLUSH")
                 oracle.run(statement)
         assert not oracle.cluster.sql(f"VERIFY MATERIALIZED VIEW {name}"), query
-    for query in ["SELECT current_date, now() - began FROM loads", f"WITH RECURSIVE {lines(RECURSIONS)[2]}"]:
-        with refused("0A000"):
-            oracle.cluster.sql(f"CREATE MATERIALIZED VIEW refused AS {query}")
+    with refused("0A000"):
+        oracle.cluster.sql("CREATE MATERIALIZED VIEW refused AS SELECT current_date, now() - began FROM loads")
 
 
 def test_the_date_in_a_view_moves_on_at_midnight(oracle):
@@ -158,6 +157,8 @@ def test_the_date_in_a_view_moves_on_at_midnight(oracle):
 def test_recursive_queries(oracle):
     for query in lines(RECURSIONS):
         oracle.same(f"WITH RECURSIVE {query}")
+    for query in lines(RECURSIONS)[1:7]:
+        oracle.same_as_read_and_view(f"WITH RECURSIVE {query}")
     oracle.run(f"CREATE VIEW tree AS WITH RECURSIVE {lines(RECURSIONS)[3]}", "SELECT max(id) FROM tree")
     endless = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r"
     with refused("57014"):

@@ -126,7 +126,7 @@ def test_troubleshooting_quotes_errors_as_they_are_given(cluster):
         "SELECT * FROM rates",
         "SUBSCRIBE rates SINCE 1",
         "ALTER TABLE trips DROP COLUMN miles",
-        "CREATE MATERIALIZED VIEW r AS WITH RECURSIVE x (n) AS (SELECT id FROM trips UNION SELECT n + 1 FROM x) SELECT * FROM x",
+        "CREATE MATERIALIZED VIEW r AS SELECT name FROM seamline.views",
         "BEGIN; INSERT INTO trips VALUES (3, 1, 1); SELECT * FROM rates",
     ]:
         with cluster.connect() as connection:

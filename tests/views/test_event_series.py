@@ -56,9 +56,9 @@ def db(launch, postgres):
 
 
 def add_teams(db):
-    """Ten thousand teams of three users."""
-    team = "n, ARRAY[n * 7 % 50000, n * 11 % 50000, n * 13 % 50000]"
-    db.write("CREATE TABLE teams (team int PRIMARY KEY, members int[])")
+    """Ten thousand teams of three users, in a tree."""
+    team = "n, ARRAY[n * 7 % 50000, n * 11 % 50000, n * 13 % 50000], nullif(n / 4, 0)"
+    db.write("CREATE TABLE teams (team int PRIMARY KEY, members int[], parent int)")
     db.write(f"INSERT INTO teams SELECT {team} FROM generate_series(1, 10000) AS numbers (n)")
 
 
@@ -88,6 +88,17 @@ def test_a_join_to_any_element_of_an_array_is_accepted(db):
     db.append(1_000_000)
     db.index("usr")
     db.create(query)
+    db.check(query)
+
+
+def test_a_view_walks_a_tree(db):
+    query = """WITH RECURSIVE tree AS (SELECT team, team AS root FROM teams WHERE parent IS NULL
+        UNION ALL SELECT child.team, root FROM teams child JOIN tree ON child.parent = tree.team)
+        SELECT root, count(*), sum(val) FROM tree JOIN events ON usr = team GROUP BY 1"""
+    add_teams(db)
+    db.append(100_000)
+    db.create(query)
+    db.write("UPDATE teams SET parent = 3 WHERE team = 4", "DELETE FROM teams WHERE team = 9")
     db.check(query)
 
 

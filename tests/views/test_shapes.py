@@ -311,7 +311,6 @@ def test_a_view_that_depends_on_more_than_its_tables_is_refused(cluster):
         "SELECT id, random() FROM orders": "random",
         "SELECT id, current_epoch() FROM orders": "current_epoch",
         "SELECT name FROM seamline.views": "views",
-        "WITH RECURSIVE r(n) AS (SELECT id FROM orders UNION ALL SELECT n + 1 FROM r) SELECT * FROM r": "recursive",
     }.items():
         with refused("0A000", construct):
             cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")

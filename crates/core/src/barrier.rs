@@ -184,14 +184,16 @@ pub struct Pace {
 /// The rows a second that each producer steadily sends, by its table and its name.
 pub type ProducerRates = BTreeMap<(RelationId, String), f64>;
 
-/// A ready view whose broadcast joins have become too large on one worker.
+/// A ready view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outgrown {
     /// The view.
     pub view: RelationId,
     /// The key of its stored rows.
     pub key: Vec<usize>,
-    /// The index candidates that it would have [without them](crate::catalog::View::without_broadcasts).
+    /// Whether it is to be [deepened](crate::catalog::View::deepened), and not to go [without broadcasts](crate::catalog::View::without_broadcasts).
+    pub needs_levels: bool,
+    /// The index candidates that it would then have.
     pub index_candidates: Vec<IndexCandidate>,
     /// The skews with which those were listed.
     pub skews: Vec<crate::skew::Skew>,

@@ -78,6 +78,8 @@ impl SqlState {
     pub const NOT_READY: Self = Self::new("55000");
     /// A write can't be taken yet, or as it is. Nothing happened, and its worker sends it again: no client sees this.
     pub const POSTPONED: Self = Self::new("55S01");
+    /// A recursive view has too few levels for its data, until it has been built again with more.
+    pub const TOO_FEW_LEVELS: Self = Self::new("55S02");
     /// The client cancelled the statement.
     pub const CANCELLED: Self = Self::new("57014");
     /// This node can't serve now. Nothing happened, so retry.

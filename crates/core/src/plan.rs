@@ -114,6 +114,35 @@ pub enum Plan {
     },
     /// A join whose matches also have ranges that overlap.
     RangeJoin(Box<RangeJoin>),
+    /// `WITH RECURSIVE`.
+    Recursion(Box<Recursion>),
+    /// These columns of the level before, in the step of the nearest [`Recursion`] above.
+    WorkTable(Vec<usize>),
+}
+
+/// The rows of all *levels*. The first level is `base`, and each other is what `step` makes of the one before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recursion {
+    /// The first level.
+    pub base: Plan,
+    /// It has the same types, and no rows if its [`Plan::WorkTable`] has none.
+    pub step: Plan,
+    /// For `UNION`, the value by which each column is compared. A level then has each row once, and none of an earlier level.
+    pub distinct_by: Option<Vec<Expr>>,
+    /// How many levels are kept. While the next would have rows, the view has an error.
+    pub levels: u32,
+}
+
+impl Recursion {
+    /// The levels of a new view. Each costs a stage or two of the backfill and as many rounds of an epoch, even if it is empty.
+    pub const FIRST_LEVELS: u32 = 16;
+    /// The most levels. A view that needs more is taken never to converge.
+    pub const MAX_LEVELS: u32 = 128;
+
+    /// Whether its view would be built again with more levels, if it needed them.
+    pub fn can_deepen(&self) -> bool {
+        self.levels < Self::MAX_LEVELS
+    }
 }
 
 /// Like [`Plan::Join`], but it costs about the pairs whose ranges overlap, and not all pairs with equal keys.
@@ -141,7 +170,8 @@ impl Plan {
         match self {
             Self::Unit => 0,
             Self::Now => 1,
-            Self::Scan { columns, .. } => columns.len(),
+            Self::Scan { columns, .. } | Self::WorkTable(columns) => columns.len(),
+            Self::Recursion(recursion) => recursion.base.width(),
             Self::Filter(input, _) => input.width(),
             Self::Project(_, exprs) => exprs.len(),
             Self::Unnest { kept, lists, .. } => kept.len() + lists.len(),
@@ -175,30 +205,33 @@ impl Plan {
             Self::Join { left, right, kind, .. } => of_join(left, right, *kind),
             Self::RangeJoin(join) => of_join(&join.inputs[0], &join.inputs[1], join.kind),
             Self::Unit | Self::Now | Self::Union(_) | Self::Aggregate { .. } | Self::TopN { .. } => None,
+            Self::Recursion(_) | Self::WorkTable(_) => None,
         }
     }
 
     /// The plans just below it.
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
-            Self::Unit | Self::Now | Self::Scan { .. } => Vec::new(),
+            Self::Unit | Self::Now | Self::Scan { .. } | Self::WorkTable(_) => Vec::new(),
             Self::Filter(input, _) | Self::Project(input, _) | Self::Unnest { input, .. } => vec![input],
             Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),
             Self::RangeJoin(join) => join.inputs.iter().collect(),
+            Self::Recursion(recursion) => vec![&recursion.base, &recursion.step],
         }
     }
 
     /// The same, to be changed.
     pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
         match self {
-            Self::Unit | Self::Now | Self::Scan { .. } => Vec::new(),
+            Self::Unit | Self::Now | Self::Scan { .. } | Self::WorkTable(_) => Vec::new(),
             Self::Filter(input, _) | Self::Project(input, _) | Self::Unnest { input, .. } => vec![input],
             Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter_mut().collect(),
             Self::RangeJoin(join) => join.inputs.iter_mut().collect(),
+            Self::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
         }
     }
 
@@ -211,7 +244,8 @@ impl Plan {
             }
             Self::Join { condition, .. } => condition.as_slice(),
             Self::RangeJoin(join) => join.condition.as_slice(),
-            Self::Unit | Self::Now | Self::Scan { .. } | Self::Union(_) => &[],
+            Self::Recursion(recursion) => recursion.distinct_by.as_deref().unwrap_or_default(),
+            Self::Unit | Self::Now | Self::Scan { .. } | Self::Union(_) | Self::WorkTable(_) => &[],
             Self::Aggregate { .. } | Self::TopN { .. } | Self::Compare { .. } => &[],
         };
         own.iter().chain(self.inputs().into_iter().flat_map(Self::expressions)).collect()
@@ -235,6 +269,28 @@ impl Plan {
             join.is_broadcast = false;
         }
         self.inputs_mut().into_iter().for_each(Self::partition_joins);
+    }
+
+    /// Whether it depends on the work table of a recursion above it.
+    pub fn reads_work_table(&self) -> bool {
+        match self {
+            Self::WorkTable(_) => true,
+            Self::Recursion(_) => false,
+            _ => self.inputs().into_iter().any(Self::reads_work_table),
+        }
+    }
+
+    /// Whether it has a recursion that [can deepen](Recursion::can_deepen).
+    pub fn can_deepen(&self) -> bool {
+        matches!(self, Self::Recursion(it) if it.can_deepen()) || self.inputs().into_iter().any(Self::can_deepen)
+    }
+
+    /// Doubles the levels of its recursions.
+    pub(crate) fn deepen(&mut self) {
+        if let Self::Recursion(recursion) = self {
+            recursion.levels = (2 * recursion.levels).min(Recursion::MAX_LEVELS);
+        }
+        self.inputs_mut().into_iter().for_each(Self::deepen);
     }
 
     /// The tables and views that it reads, each once.

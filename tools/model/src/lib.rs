@@ -199,6 +199,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.extend((evaluate(predicate, &row)? == Some(1)).then_some(row));
             }
         }
+        Plan::Recursion(_) | Plan::WorkTable(_) => unreachable!("recursive views are compared with PostgreSQL"),
         Plan::Unnest { .. } => unreachable!("the model's values are integers, and never lists"),
         Plan::Project(plan, exprs) => {
             for row in input(plan)? {

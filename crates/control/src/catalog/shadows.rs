@@ -53,7 +53,7 @@ pub(crate) fn observe(
             let is_replanned =
                 |it: &&View| (&it.plan, &it.truncations, &it.skews) != (&view.plan, &view.truncations, &view.skews);
             let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
-            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| partitioned(view, outgrown));
+            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| replanned(view, outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
             definitions.push(Definition::Create(ids.next().expect("an id"), shadow));
         }
@@ -85,8 +85,9 @@ fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
     }
 }
 
-fn partitioned(view: &View, Outgrown { key, index_candidates, skews, .. }: &Outgrown) -> View {
-    View { index_candidates: index_candidates.clone(), skews: skews.clone(), ..view.without_broadcasts(key.clone()) }
+fn replanned(view: &View, Outgrown { key, needs_levels, index_candidates, skews, .. }: &Outgrown) -> View {
+    let new = if *needs_levels { view.deepened(key.clone()) } else { view.without_broadcasts(key.clone()) };
+    View { index_candidates: index_candidates.clone(), skews: skews.clone(), ..new }
 }
 
 /// Gives a view a shadow with other hot keys, if it is still as it was when those were chosen.

@@ -40,7 +40,8 @@ fn backlog<const ROWS: u64>(_: &Barrier, report: &mut EpochReport) {
 }
 
 fn outgrown(_: &Barrier, report: &mut EpochReport) {
-    report.outgrown = vec![Outgrown { view: V, key: vec![0], index_candidates: Vec::new(), skews: Vec::new() }];
+    report.outgrown =
+        vec![Outgrown { view: V, key: vec![0], needs_levels: false, index_candidates: Vec::new(), skews: Vec::new() }];
 }
 
 fn refusal() -> Option<Error> {

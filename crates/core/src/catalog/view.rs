@@ -216,9 +216,19 @@ impl View {
     /// The same view with partitioned joins in place of its broadcast joins, without the truncations that need such a join,
     /// and with its rows by this `key`. Its index candidates are yet to be listed.
     pub fn without_broadcasts(&self, key: Vec<usize>) -> Self {
+        self.with_changed_plan(key, Plan::partition_joins)
+    }
+
+    /// The same view with twice the levels in its recursions, and with its rows by this `key`. Its index candidates are yet to be
+    /// listed. It has no truncations, as those go by their places in the lowering.
+    pub fn deepened(&self, key: Vec<usize>) -> Self {
+        self.with_changed_plan(key, Plan::deepen)
+    }
+
+    fn with_changed_plan(&self, key: Vec<usize>, change: fn(&mut Plan)) -> Self {
         let view = self.clone().without_physical_plan();
         let mut view = Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..view };
-        Arc::make_mut(&mut view.plan).partition_joins();
+        change(Arc::make_mut(&mut view.plan));
         view.truncations.clear();
         view
     }
@@ -267,7 +277,7 @@ pub enum Cause {
     /// It trails by this many changes for each million rows of its inputs, and catching up would cost more or has failed. It takes no
     /// steps meanwhile.
     Backlog(u64),
-    /// Its broadcast joins have become too large, or it has hot keys that it doesn't spread.
+    /// Its broadcast joins have become too large, its recursion needs more levels, or it has hot keys that it doesn't spread.
     Outgrown,
     /// It reads, however indirectly, the view that this one is to replace.
     Replacement(RelationId),

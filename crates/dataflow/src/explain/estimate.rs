@@ -173,7 +173,8 @@ impl DryRun<'_> {
                 Rows { sample: overflow::buckets(&rows.sample.project(&known)), ..rows }
             }
             Transform::PairCount => rows.select(&[]).with_unknown(1),
-            Transform::FailAbove(_) => rows.select(&[]).with_unknown(2).times(0.0),
+            Transform::FailAbove(_) | Transform::TooDeep(_) => rows.select(&[]).with_unknown(2).times(0.0),
+            Transform::Unseen(width) => rows.select(&Vec::from_iter(0..*width)),
         }
     }
 

@@ -273,6 +273,14 @@ impl Teller<'_> {
                 Transform::Bucket => names = vec!["bucket".into()],
                 Transform::PairCount => names = vec!["pairs".into()],
                 Transform::FailAbove(limit) => return format!("fail while the join has more than {limit} rows"),
+                Transform::Unseen(width) => {
+                    line += "keep the rows that no earlier level has -> ";
+                    names.truncate(*width);
+                }
+                Transform::TooDeep(levels) if target.id.index == crate::graph::ERRORS => {
+                    return format!("fail while the recursion has more than {levels} levels");
+                }
+                Transform::TooDeep(_) => return "have the view built again with more levels".into(),
                 Transform::NotNull(_) => {}
             }
         }

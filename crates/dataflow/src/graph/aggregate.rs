@@ -6,8 +6,7 @@ use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Pick, Plan, Ranking
 use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
-use super::join::Part;
-use super::lower::{Best, Lowering, Stream, Top};
+use super::lower::{Best, Lowering, Part, Stream, Top};
 use super::rows_of;
 use crate::operator::{FilterProject, Operator, Reading, Reduce};
 use crate::output::{Measure, Transform};

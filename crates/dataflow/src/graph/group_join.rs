@@ -5,8 +5,7 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_store::{ArrangementId, Layout};
 
-use super::join::Part;
-use super::lower::{Lowering, Stream};
+use super::lower::{Lowering, Part, Stream};
 use crate::operator::{GroupJoin, Operator};
 use crate::output::Transform;
 use crate::scalar::Scalar;

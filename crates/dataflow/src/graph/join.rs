@@ -8,22 +8,11 @@ use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_store::Layout;
 
 use super::index_candidate::Input;
-use super::lower::{Lowering, Stream};
+use super::lower::{Lowering, Part, Purpose, Stream};
 use super::rows_of;
 use crate::operator::{FilterProject, Join, Operator};
 use crate::output::Transform;
 use crate::scalar::Scalar;
-
-/// What a join does with the rows of one side.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Part {
-    /// It pairs those that match.
-    Matched,
-    /// It has a use for all, even for those whose key is NULL.
-    Kept,
-    /// It asks only whether a key has any, which is quick for any number unless it has to filter them.
-    Counted,
-}
 
 impl Lowering<'_> {
     /// A partitioned `join`.
@@ -86,6 +75,11 @@ impl Lowering<'_> {
 
     /// Some rows, arranged by `key`.
     pub(super) fn side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
+        let purpose = Purpose::Side(rows.branches.clone(), key.to_vec(), part);
+        self.once_for_all_levels(purpose, |this| this.new_side(rows, key, part))
+    }
+
+    fn new_side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
         if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }

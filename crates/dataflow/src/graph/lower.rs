@@ -51,6 +51,7 @@ pub(super) fn lower(
         contents: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,
+        unrolling: None,
     };
 
     let rows = match &view.index {
@@ -172,6 +173,35 @@ pub(super) enum Best {
     Shortlist(Stream),
 }
 
+/// What a join does with the rows of one side.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Part {
+    /// It pairs those that match.
+    Matched,
+    /// It has a use for all, even for those whose key is NULL.
+    Kept,
+    /// It asks only whether a key has any, which is quick for any number unless it has to filter them.
+    Counted,
+}
+
+/// What the lowering of a step needs.
+pub(super) struct Unrolling {
+    /// The level that it reads.
+    pub work_table: Stream,
+    /// The arrangements that earlier levels have had made.
+    pub inputs: Vec<(Purpose, (ArrangementId, FilterProject))>,
+}
+
+/// What an arrangement is for.
+#[derive(PartialEq)]
+pub(super) enum Purpose {
+    /// The side of a join: the branches of its rows, its key, and what the join does with them.
+    Side(Vec<(usize, Vec<Transform>)>, Vec<usize>, Part),
+    /// The counts with which a join is checked for overflow: that join, which of its inputs, and that input. Two joins share none
+    /// even if they come to read one index, as the view's state must not depend on how its index candidates are met.
+    BucketCounts(Plan, usize, ArrangementId),
+}
+
 pub(super) struct Lowering<'a> {
     pub view: RelationId,
     /// The whole view's plan.
@@ -180,7 +210,7 @@ pub(super) struct Lowering<'a> {
     pub layouts: Vec<Arc<Layout>>,
     pub flows: Vec<Flow>,
     /// The stateful plans so far.
-    lowered: Vec<(Plan, Stream)>,
+    pub lowered: Vec<(Plan, Stream)>,
     /// The arrangements that several operators may read, each with its rows.
     arranged: Vec<(Stream, ArrangementId)>,
     /// The view's index candidates as the catalog has them, and those that have arisen so far.
@@ -200,6 +230,8 @@ pub(super) struct Lowering<'a> {
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
     pub replicated: Vec<(Plan, Vec<usize>, ArrangementId)>,
     pub probe_count: ProbeId,
+    /// The recursion whose step is being lowered, if any.
+    pub unrolling: Option<Unrolling>,
 }
 
 impl Lowering<'_> {
@@ -284,6 +316,8 @@ impl Lowering<'_> {
             }
             Plan::Join { .. } => self.join(plan),
             Plan::RangeJoin(join) => self.range_join(plan, join),
+            Plan::Recursion(recursion) => self.recursion(recursion),
+            Plan::WorkTable(columns) => self.work_table().select(columns),
             Plan::TopN { input: below, keys, order, ranking, limit, has_many_rows } => {
                 let (mut input, top) = (self.lower(below), Top { keys, order, ranking: *ranking, limit: *limit });
                 if let Some(best) = self.truncate(&input, top) {

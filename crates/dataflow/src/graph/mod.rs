@@ -28,6 +28,7 @@ mod lower;
 mod overflow;
 mod physical;
 mod range_join;
+mod recursion;
 mod seed;
 mod skew;
 mod truncation;

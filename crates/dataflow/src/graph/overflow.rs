@@ -16,7 +16,8 @@ use arrow::datatypes::DataType;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking};
 
 use super::errors_of;
-use super::lower::{Lowering, Stream};
+use super::index_candidate::Input;
+use super::lower::{Lowering, Purpose, Stream};
 use crate::operator::{Operator, Reading};
 use crate::output::{Measure, Transform};
 
@@ -37,24 +38,29 @@ impl Lowering<'_> {
             return;
         }
         let inputs = self.flows[rows.branches[0].0].inputs.clone();
-        let sides = [0, 1].map(|side| {
-            let layout = self.layout(inputs[side]);
-            let rows = self.flow(Operator::Pass(Vec::new()), vec![inputs[side]], layout.types().to_vec(), None);
-            // The join's own scan is the one to count and to limit.
-            self.flows[rows.branches[0].0].upstream = None;
-            (rows, layout.key_columns())
+        let counts = [0, 1].map(|side| {
+            let input = inputs[side];
+            self.once_for_all_levels(Purpose::BucketCounts(join.clone(), side, input), |this| {
+                let layout = this.layout(input);
+                let rows = this.flow(Operator::Pass(Vec::new()), vec![input], layout.types().to_vec(), None);
+                // The join's own scan is the one to count and to limit.
+                this.flows[rows.branches[0].0].upstream = None;
+                this.bucket_counts(rows, &layout.key_columns())
+            })
         });
-        self.check_overflow_of(join, sides, rows);
+        self.check_overflow_of(join, counts, rows);
     }
 
-    /// The same, given the rows and the key of each side.
-    pub(super) fn check_overflow_of(&mut self, join: &Plan, sides: [(Stream, Vec<usize>); 2], rows: &Stream) {
-        let counts = sides.map(|(side, key)| {
-            let keys = side.select(&key).then(Transform::NotNull((0..key.len()).collect()));
-            let buckets = Stream { types: vec![DataType::Int32], ..keys.then(Transform::Bucket) };
-            let counts = self.totals(&buckets, &[0], &[0], Vec::new());
-            self.whole(counts)
-        });
+    /// How many of one side's rows have their `key` in each bucket.
+    pub(super) fn bucket_counts(&mut self, side: Stream, key: &[usize]) -> Input {
+        let keys = side.select(key).then(Transform::NotNull((0..key.len()).collect()));
+        let buckets = Stream { types: vec![DataType::Int32], ..keys.then(Transform::Bucket) };
+        let counts = self.totals(&buckets, &[0], &[0], Vec::new());
+        self.whole(counts)
+    }
+
+    /// Adds the flows that raise the error, given the [`Self::bucket_counts`] of each side.
+    pub(super) fn check_overflow_of(&mut self, join: &Plan, counts: [Input; 2], rows: &Stream) {
         let counts = self.reduce(counts.into(), vec![(0, Reading::Weight), (1, Reading::Weight)]);
         let mut pairs = counts.then(Transform::PairCount);
         pairs.types = vec![DataType::Decimal128(38, 0)];
@@ -75,6 +81,7 @@ fn growth(plan: &Plan, join: &Plan, above: u64) -> u64 {
         Plan::Join { kind: JoinKind::Mark, .. } if input == 1 => 1,
         Plan::RangeJoin(join) if join.kind == JoinKind::Mark && input == 1 => 1,
         Plan::Union(inputs) => above.saturating_mul(inputs.len() as u64),
+        Plan::Recursion(recursion) => above.max(DOWNSTREAM_GROWTH).saturating_mul(recursion.levels.into()),
         // Each element costs work, so nested unnests can't multiply much further than one.
         Plan::Unnest { .. } => above.max(UNNEST_GROWTH),
         _ => above,

@@ -17,9 +17,10 @@ impl Lowering<'_> {
         if is_broadcast {
             let rows = self.broadcast_join(inputs.each_ref(), kind, on, Some(ranges), condition.as_ref());
             let (left_key, right_key) = on.iter().copied().unzip();
-            let sides = [(self.lower(&inputs[0]), left_key), (self.lower(&inputs[1]), right_key)];
+            let sides: [(_, Vec<_>); 2] = [(self.lower(&inputs[0]), left_key), (self.lower(&inputs[1]), right_key)];
             if kind != JoinKind::Mark {
-                self.check_overflow_of(plan, sides, &rows);
+                let counts = sides.map(|(side, key)| self.bucket_counts(side, &key));
+                self.check_overflow_of(plan, counts, &rows);
             }
             return rows;
         }
@@ -31,7 +32,8 @@ impl Lowering<'_> {
             if side == 1 || kind == JoinKind::Inner {
                 rows = rows.then(Transform::NotNull([&key[..], &[level]].concat()));
             }
-            self.arrange(&rows, Layout::new(types, &key, &[level, ranges[side][0]].map(SortKey::ascending)))
+            let layout = Layout::new(types, &key, &[level, ranges[side][0]].map(SortKey::ascending));
+            if self.unrolling.is_some() { self.arrange_once(&rows, layout) } else { self.arrange(&rows, layout) }
         });
         let [left, right] = streams;
         let types = [left.types, if kind == JoinKind::Mark { vec![DataType::Boolean] } else { right.types }].concat();

@@ -19,8 +19,7 @@ use seamline_core::skew::{Deal, Reader, Salting, Site};
 use seamline_store::Layout;
 
 use super::index_candidate::Input;
-use super::join::Part;
-use super::lower::{Lowering, Stream, Top};
+use super::lower::{Lowering, Part, Stream, Top};
 use super::{Saltable, rows_of};
 use crate::operator::FilterProject;
 use crate::output::Transform;
@@ -60,6 +59,10 @@ impl Lowering<'_> {
     /// How each side of a partitioned `join` is salted, if the view has a skew for one of those that `may_be_hot`.
     pub(super) fn saltings_of(&mut self, join: &Plan, may_be_hot: [bool; 2]) -> Option<[Salted; 2]> {
         let Plan::Join { left, right, kind, on, strategy, .. } = join else { unreachable!("a join") };
+        // The levels of a recursion share the other side, so none can have it salted for itself.
+        if join.reads_work_table() {
+            return None;
+        }
         let (plans, rows) = ([&**left, &**right], [self.lower(left), self.lower(right)]);
         let keys = self.join_keys(&rows, on);
         // The two halves of a full join share their inputs.

@@ -13,6 +13,7 @@ pub mod level;
 mod matched;
 pub mod overflow;
 mod probe;
+mod recursion;
 pub mod spread;
 mod truncation;
 
@@ -100,6 +101,10 @@ pub(crate) enum Transform {
     PairCount,
     /// Replaces the row by an error if it says that a join has more rows than this, and otherwise drops it.
     FailAbove(u64),
+    /// Keeps the rows in which all columns after the first so many, which are counts, are 0; and drops those columns.
+    Unseen(usize),
+    /// Replaces the row by the error of a recursion that has more than this many levels.
+    TooDeep(u32),
     /// Adds a [mark](seamline_store::Mark). It is a sink's last, and lets a scan drop all but this many rows of each key.
     Truncate(usize),
 }
@@ -521,6 +526,8 @@ fn apply(transform: &Transform, changes: Changes) -> Changes {
         Transform::Bucket => overflow::buckets(&changes.decoded()),
         Transform::PairCount => overflow::pair_count(&changes),
         Transform::FailAbove(limit) => overflow::fail_above(&changes, *limit),
+        Transform::Unseen(width) => recursion::unseen(changes, *width),
+        Transform::TooDeep(levels) => recursion::too_deep(&changes, *levels),
         Transform::Measure(kept, measures) => {
             let kept = kept.iter().map(|&column| changes.columns[column].clone());
             let columns = kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect();

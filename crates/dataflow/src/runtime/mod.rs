@@ -25,6 +25,7 @@ mod pacing;
 mod rebuild;
 mod refills;
 mod round;
+mod runaway;
 mod scheduler;
 mod shared_lookups;
 mod split;
@@ -249,6 +250,7 @@ impl Dataflow {
         self.announced.clear();
         self.take_finished()?;
         self.note_backlogs();
+        runaway::refuse(&mut self.views, &self.state, self.host.memory_bytes);
         self.note_awaited_shadows(barrier.allowance.is_overloaded);
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.background().advance();

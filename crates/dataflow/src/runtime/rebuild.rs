@@ -72,18 +72,22 @@ impl Dataflow {
     }
 
     /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
-    /// estimate, as the first rescan of a table that has grown may already be too long.
+    /// estimate, as the first rescan of a table that has grown may already be too long. Also those whose recursions are running out of levels.
     pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
         let slow = &self.slow_rescans.take() | &self.refills.outgrown(&self.host, &self.state, &self.views);
         let outgrown = |(&id, view): (&RelationId, &View)| {
-            view.graph.flows.iter().find(|flow| slow.contains(&id) || is_outgrown(&self.host, &self.state, flow))?;
-            let definition =
-                self.catalog.get(id).filter(|it| it.is_ready())?.view().filter(|it| !it.keeps_broadcasts)?;
+            let needs_levels = view.graph.depth_gauges().any(|gauge| !self.state.trace(gauge).is_blank());
+            let is_due = |flow| needs_levels || slow.contains(&id) || is_outgrown(&self.host, &self.state, flow);
+            view.graph.flows.iter().find(|&flow| is_due(flow))?;
+            let definition = self.catalog.get(id).filter(|it| it.is_ready())?.view()?;
             let key = view.graph.layout().key_columns();
-            let mut new = Some(definition.without_broadcasts(key.clone()))
-                .filter(|new| new.plan != definition.plan || new.truncations != definition.truncations)?;
+            let new = match needs_levels {
+                true => Some(definition.deepened(key.clone())),
+                false => (!definition.keeps_broadcasts).then(|| definition.without_broadcasts(key.clone())),
+            };
+            let mut new = new.filter(|new| new.plan != definition.plan || new.truncations != definition.truncations)?;
             list_index_candidates(&self.catalog, &mut new);
-            Some(Outgrown { view: id, key, index_candidates: new.index_candidates, skews: new.skews })
+            Some(Outgrown { view: id, key, needs_levels, index_candidates: new.index_candidates, skews: new.skews })
         };
         self.views.iter().filter_map(outgrown).collect()
     }

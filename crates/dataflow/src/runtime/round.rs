@@ -2,7 +2,8 @@
 //!
 //! Flows are run in rounds, by their depth. In a round, each flow whose inputs are now whole is updated, and their output
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
-//! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
+//! beside their changes. Once nothing that a later round reads has changed on any worker, the rounds end. So a deep view
+//! adds none to an epoch whose changes don't reach it.
 //!
 //! A round's [fused](super::fusion) flows run first. The others run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
 //!
@@ -121,7 +122,7 @@ impl Rounds<'_> {
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
             let is_done = carried.is_empty() && moves.settled.is_empty() && bundles.is_empty();
-            let goes_on = !is_done || changed.any(|&id| topology.is_read(id));
+            let goes_on = !is_done || changed.any(|&id| topology.is_read_after(id, round));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
             let (pieces, bundles, all) = self.exchange.route_with_bundles(emitted, bundles, own).await?;
             if !all.overruns.is_empty() {
@@ -348,9 +349,12 @@ impl Rounds<'_> {
         self.overruns.iter().any(|(view, _)| is_involved(*view))
     }
 
-    /// A flow's update, unless it is stopped. It lacks any pending totals that are settled, which its task reads.
+    /// A flow's update, unless it is stopped or can give nothing. It lacks any pending totals that are settled, which its task reads.
     fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
-        if self.is_stopped(flow) {
+        // Such an operator gives nothing without a row in its first input, as in the spare levels of a recursion.
+        let follows_first = matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_) | Operator::Reduce(_));
+        let is_empty = |input| !delta.contains_key(&input) && self.state.trace(input).is_blank();
+        if self.is_stopped(flow) || follows_first && flow.inputs.len() > 1 && is_empty(flow.inputs[0]) {
             return None;
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();

@@ -65,6 +65,11 @@ impl Topology {
         self.readers.contains_key(&id)
     }
 
+    /// Whether any that runs after this `round` does.
+    pub fn is_read_after(&self, id: ArrangementId, round: u32) -> bool {
+        self.readers.get(&id).is_some_and(|readers| readers.iter().any(|(own, _)| *own > round))
+    }
+
     /// Whether an arrangement has the totals of a view's [finalizer](crate::graph::Finalizer), whose flow runs in this `round`.
     pub fn is_finalized_in(&self, id: ArrangementId, round: u32) -> bool {
         self.finalized_in.get(&id) == Some(&round)

@@ -14,6 +14,7 @@ use seamline_core::cluster::{Command, Snapshot, ViewStatus};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
+use super::deepening::awaits_levels;
 use super::recovery::persist;
 use super::{Interrupt, Session};
 
@@ -125,9 +126,11 @@ impl Session {
             let (snapshot, state) = self.committed_state(view).await?;
             let epoch = snapshot.epoch();
             let is_replacement = snapshot.catalog().get(view).is_some_and(|view| view.is_replacement());
+            let lacks_levels =
+                matches!(state, Some(ViewState::Ready { .. })) && awaits_levels(&*snapshot, [view].into()).await;
             drop(snapshot);
             match state {
-                Some(ViewState::Ready { rows_scanned }) if !is_replacement => return Ok(rows_scanned),
+                Some(ViewState::Ready { rows_scanned }) if !is_replacement && !lacks_levels => return Ok(rows_scanned),
                 Some(ViewState::Failed(error)) => {
                     return Err(SqlState::REFUSED.error(format!("{name} is refused: {}", error.message)));
                 }

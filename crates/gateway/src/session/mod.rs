@@ -9,6 +9,7 @@ mod copy_files;
 mod create_source;
 mod create_view;
 mod cursors;
+mod deepening;
 mod effects;
 mod export;
 mod held;

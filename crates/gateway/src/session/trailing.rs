@@ -21,6 +21,7 @@ use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_sql::{Context, Parsed, Statement, Statistics, error_check};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::deepening::awaits_levels;
 use super::{Parameter, Planned, Session};
 use crate::guard::compute_nearby;
 
@@ -104,6 +105,10 @@ impl Session {
                 && Instant::now() < deadline
                 && timeout_at(deadline, awaits_detaching(&catalog, &self.vault)).await == Ok(true)
             {
+                self.move_on_from(snapshot).await;
+                continue;
+            }
+            if !self.has_read_its_epoch() && awaits_levels(&*snapshot, planned.statement.relations()).await {
                 self.move_on_from(snapshot).await;
                 continue;
             }

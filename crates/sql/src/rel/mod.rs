@@ -30,6 +30,7 @@ mod prune;
 mod push;
 mod range_join;
 mod reach;
+mod recursion;
 mod reduce;
 mod redundant;
 mod security_barrier;

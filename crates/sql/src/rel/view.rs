@@ -101,6 +101,15 @@ fn join(
     method: JoinMethod,
 ) -> Result<Plan> {
     let rows = [left.columns(), right.columns()];
+    // In a recursion, each level scans its own rows and looks up the other side, of which all levels share one copy.
+    let is_of_level = [left, right].map(|side| !side.work_tables().is_empty());
+    let method = if is_of_level.contains(&true) { JoinMethod::Partitioned } else { method };
+    if is_of_level == [false, true] && kind == JoinKind::Inner {
+        let keys = Vec::from_iter(keys.iter().map(|(a, b)| (b.clone(), a.clone())));
+        let (width, split) = (rows[0].len() + rows[1].len(), rows[1].len());
+        let columns = (split..width).chain(0..split).map(Expr::Column).collect();
+        return Ok(project(join(right, left, kind, &keys, tests, method)?, columns, width));
+    }
     let on = Vec::from_iter(keys.iter().map(|(left, right)| (position(left, &rows[0]), position(right, &rows[1]))));
     let kind = match kind {
         JoinKind::Full => return full_join(left, right, keys, tests).to_plan(),
@@ -223,7 +232,8 @@ impl Rel {
             }
             Self::Scan(Source::Clock, columns) if columns.is_empty() => Plan::Unit,
             Self::Scan(Source::Clock, _) => Plan::Now,
-            Self::Recursion(_) | Self::Scan(Source::WorkTable(..), _) => return Err(unmaintainable("WITH RECURSIVE")),
+            Self::Recursion(recursion) => recursion.plan_with(Self::to_plan)?,
+            Self::Scan(Source::WorkTable(..), columns) => Plan::WorkTable(columns.iter().map(|it| it.1).collect()),
             Self::Scan(Source::Catalog(table), _) => return Err(unmaintainable(format!("pg_catalog.{}", table.name))),
             Self::Scan(Source::System(view), _) => {
                 return Err(unmaintainable(format!("the system view seamline.{}", view.name())));

@@ -97,6 +97,7 @@ impl Memory {
 
     fn compute(&self, plan: &Plan) -> Result<RecordBatch> {
         Ok(match plan {
+            Plan::Recursion(_) | Plan::WorkTable(_) => unreachable!("recursive views are tested on a cluster"),
             Plan::Unit => batch_of(Vec::new(), 1),
             Plan::Now => batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![0]))], 1),
             Plan::Scan { relation, columns } => self.rows(*relation)?.project(columns)?,

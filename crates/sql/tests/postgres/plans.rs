@@ -247,7 +247,7 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
         ("SELECT id::regclass::text FROM orders", "catalog"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
-        ("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r", "RECURSIVE"),
+        ("WITH RECURSIVE r AS (SELECT 1 UNION (SELECT * FROM r UNION SELECT 2)) SELECT * FROM r", "recursive term"),
     ] {
         let error = execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {query}")).await.unwrap_err();
         assert!(error.state == SqlState::NOT_SUPPORTED && error.message.contains(construct), "{query}: {error}");

@@ -8,7 +8,7 @@ use seamline_core::{Result, SqlState};
 use super::{Clauses, check_comparable};
 use crate::bind::expr::coerce::common_type;
 use crate::bind::{Binder, Cte, Output, Table, bounded};
-use crate::error::{TYPE_MISMATCH, refuse, unmaintainable};
+use crate::error::{TYPE_MISMATCH, refuse};
 use crate::parse::fold;
 use crate::rel::{Recursion, Rel, Source};
 use crate::scalar::Scalar;
@@ -59,8 +59,6 @@ impl Binder<'_> {
         ])?;
         if mentions(left, cte) > 0 || mentions(right, cte) > 1 {
             return invalid("must read itself only once, in its recursive term");
-        } else if self.in_view {
-            return Err(unmaintainable("WITH RECURSIVE"));
         }
 
         // Bounds that were only inferred of the first rows don't hold of later ones.

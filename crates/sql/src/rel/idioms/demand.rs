@@ -72,6 +72,7 @@ impl Demand {
                 let of = |input: &Rel| Self(input.columns().into_iter().zip(columns).filter_map(renamed).collect());
                 return inputs.iter().map(of).collect();
             }
+            Rel::Recursion(_) => return rel.inputs().iter().map(|input| Self::of(&input.columns())).collect(),
             Rel::Sort { input, fence: Fence::Stored, .. } => below = Self::of(&input.columns()),
             Rel::Project(_, columns) => {
                 let read = columns.iter().filter_map(|(var, value)| Some((value, *self.0.get(&var.id)?)));

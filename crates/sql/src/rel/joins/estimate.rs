@@ -162,7 +162,7 @@ impl Estimate {
         Self { samples: inputs.flat_map(|input| input.samples.clone()).collect(), scan, ..Self::exactly(rows) }
     }
 
-    fn exactly(rows: f64) -> Self {
+    pub fn exactly(rows: f64) -> Self {
         Self { rows, unfiltered_rows: rows, scan: None, grouped: None, samples: Vec::new() }
     }
 

@@ -97,7 +97,12 @@ impl JoinPlanner<'_> {
             if let Rel::Sort { has_many_rows, .. } = rel {
                 *has_many_rows = inputs[0].rows > MAX_ROWS_IN_ONE_SORT;
             }
-            return Estimate::of(rel, inputs, self.statistics);
+            let mut estimate = Estimate::of(rel, inputs, self.statistics);
+            // A view's recursion mostly walks all of a table, and it is costly to broadcast that for a few rows.
+            if is_view && matches!(rel, Rel::Recursion(_)) {
+                estimate = Estimate::exactly(estimate.rows.max(rel.most_scanned_rows(self.statistics)));
+            }
+            return estimate;
         }
         let graph = Graph::new(std::mem::replace(rel, Rel::unit()), |input| self.visit(input, None, planning));
         let model = CostModel::new(self, &graph, grouping);
