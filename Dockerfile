@@ -1,4 +1,4 @@
-# An image with the `seamline` binary. `docker run --rm -it IMAGE` runs the demo; docs/deploying.md has a real node's flags.
+# An image with the `seamline` binary. `docker run --rm -it IMAGE` runs the demo; docs/manual/deploying.md has a real node's flags.
 FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY . .

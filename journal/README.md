@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Entries use
-the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals](../docs/internals.md). A figure is true of the commit at which it was taken;
+the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals](../docs/internals/README.md). A figure is true of the commit at which it was taken;
 [BENCHMARKS.md](../BENCHMARKS.md) has today's, and [before-the-release](before-the-release.md) what the release's fixes cost.
 
 | new views | |
@@ -208,7 +208,6 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [long-runs](long-runs.md) | the last long runs of the fuzzers and the simulation, with each failure and its cause |
-| [unmerged-work](unmerged-work.md) | six changes that are in the history and not in the product, and how to apply them |
 | [bugs](bugs/README.md) | one file for each bug that has been fixed, with what its fix cost |
 | [older bugs](bugs.md) | those that were found before, in one file |
 

@@ -118,7 +118,7 @@ None of this was measured, unless a figure is given.
 - A block keeps up to about 2 MiB for each `serial` key that it writes by hand. `statement_timeout` doesn't bound the sending of a committed write's `RETURNING` rows.
 - Large merges wait for epochs, for up to 1 GiB of writes, and for up to 8 s of a handover.
 - After a clock has been set ahead, a retention may delete up to an hour late.
-- A retention on a `timestamp` or a `date` goes by the most westerly of UTC and [its writers' zones](../docs/changes.md#retention), so other rows stay longer by the difference. The first write from each zone to any table with such a column waits for one more commit.
+- A retention on a `timestamp` or a `date` goes by the most westerly of UTC and [its writers' zones](../docs/reference/changes.md#retention), so other rows stay longer by the difference. The first write from each zone to any table with such a column waits for one more commit.
 
 **Reads and logins**
 
@@ -153,7 +153,7 @@ None of this was measured, unless a figure is given.
 - Some rewrites and renames upstream cause a second copy of a followed table, and a row that PostgreSQL can't send one of all that database's. A copy takes four connections instead of two.
   Each batch takes one more query, and may be 2 s late during DDL. Dropping the last followed table of a database takes up to 1 s longer.
 - On PostgreSQL before 13.21, 14.18, 15.13, 16.9 and 17.5, the log's reader connects once more after a recovery or a copy, and at worst once for each table that was just copied. PostgreSQL finds its place anew each time.
-- On PostgreSQL before 15.6 and 16.2, a followed table is [copied again](../docs/postgres.md#ddl-upstream) whenever a NULL in the log may be the default of an added column. Without a key, such a column is scanned at each reconnection.
+- On PostgreSQL before 15.6 and 16.2, a followed table is [copied again](../docs/reference/postgres.md#ddl-upstream) whenever a NULL in the log may be the default of an added column. Without a key, such a column is scanned at each reconnection.
 - Where a partitioned table is followed, a crash upstream, a reset of its statistics or the dropping of any partition has the unread log applied like one transaction. A row then took 0.3 to 0.9 s to arrive, against 0.2 to 0.6 s.
   So has DDL that changes a plain followed table's row in `pg_class`, such as `TRUNCATE`, `GRANT` or `ADD COLUMN`.
 - The connection that reads a slot has the `application_name` `seamline reader` and a digest of its cluster's fingerprint.

@@ -74,7 +74,7 @@ These are the older ones; [bugs/](bugs/README.md) has the later. Some of the tes
   damaged runs aside. Workers tell the leader of their last failure in the store, for `seamline.nodes` and for the message of a
   write that gives up. A missing object is blamed on the store only if the epoch being read is still the latest, as a worker
   that was cut off may find that its epoch has been collected.
-- **Not fixed then** ([it is now](../docs/operations.md#damage)). A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
+- **Not fixed then** ([it is now](../docs/reference/operations.md#damage)). A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
   alone. If it needs damaged rows the generation ends, each time that it is sent. A vote would cost every epoch one more exchange.
 
 ## One worker without the store stalls all commits

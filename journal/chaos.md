@@ -1,7 +1,7 @@
 # Checking the promises from outside, while nodes fail
 
 **The problem.** Tests by the authors of a protocol share its blind spots. `seamline chaos` was written from the documents
-alone, and must judge a history in which many writes have an unknown outcome. [docs/chaos.md](../docs/chaos.md) has
+alone, and must judge a history in which many writes have an unknown outcome. [docs/chaos.md](../docs/internals/chaos.md) has
 the list.
 
 ## No search

@@ -76,7 +76,7 @@ After the first 41 seeds of views, the harness's limit on a whole test was raise
 | lives 991000817 | the test's subscriber left while it first connected | the check | mended |
 | lives 595555492 | killed by the limit of 6 minutes | it was still getting through statements, a second or so each | not repeated |
 | views 805670729, 805670730, 805670753 | the same | slowness: given time, the first two pass, in 456 and 352 s; the third in 27 s, once the machine was quieter | no difference |
-| schemas 365256350 | a large value was listed as rejected, beside its row's key, which couldn't be held | the check: that is meant, as the log omits the value and the row isn't stored | mended, and [documented](../docs/streams.md) |
+| schemas 365256350 | a large value was listed as rejected, beside its row's key, which couldn't be held | the check: that is meant, as the log omits the value and the row isn't stored | mended, and [documented](../docs/reference/streams.md) |
 | sizes 76304384, 76304393 | a worker of 256 MiB passed 512, and was killed by the test | [long bounds](bugs/bounds-as-long-as-rows.md), in the second with rows of under 1 MB. Both pass if their views sort by `id` first | open, a known issue |
 | sizes 76304429 | the same | in part the same: sorted by `id` it gets further, and takes 410 MiB under `count(DISTINCT)` of the wide column | open |
 | sizes 76304414 | killed by the limit of 6 minutes; given time, it took 333 MiB | wide rows under many views; not traced further | open, a known issue |

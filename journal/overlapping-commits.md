@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [120 workers](day-on-120.md) views were 4 s stale at the median, and a data epoch took 1 s. Nobody knew where the rest went, so `seamline.phases` now [times each part](../docs/watching.md#where-staleness-comes-from).
+On [120 workers](day-on-120.md) views were 4 s stale at the median, and a data epoch took 1 s. Nobody knew where the rest went, so `seamline.phases` now [times each part](../docs/reference/watching.md#where-staleness-comes-from).
 It has not run on 120 machines. The figures below are from the virtual clock (`crates/node/tests/cluster/freshness.rs`), whose delays are guesses.
 
 Staleness peaks at the time between two commits' data epochs, plus the second commit's latency. A commit waited for the one before, so the peak was twice the latency. With 120 workers, writes of 300 ms and reads of 150,

@@ -4,7 +4,7 @@
 On real machines it [gained nothing](standing-loads.md#a-heavy-load): shedding eleven views took a change from 2.01 to 1.99 µs, since views share most of their work in an epoch and catch up without that sharing.
 It also chose the wrong victims. Two cheap new views fell 51 s behind, while 75 wasteful older ones stayed fresh.
 
-**Chosen.** Writers are held back, new views are refused, and the status says so. A view lags alone only beyond its own budget or its owner's. [docs/freshness.md](../docs/freshness.md) has the argument.
+**Chosen.** Writers are held back, new views are refused, and the status says so. A view lags alone only beyond its own budget or its owner's. [docs/freshness.md](../docs/internals/freshness.md) has the argument.
 
 ## With and without shedding
 

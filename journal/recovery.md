@@ -68,6 +68,6 @@ build 38 views. They stayed in their first generation.
 the five of one run, both coordinators or all workers were out, and the nemesis held that for its 12 s. Commits resumed 0.4 to 1.9 s
 after the heal, which the checker now judges.
 
-**Left out.** A generation that always fails, as on a write over [damaged rows](../docs/operations.md#damage), is started
+**Left out.** A generation that always fails, as on a write over [damaged rows](../docs/reference/operations.md#damage), is started
 again and again, up to 2 s apart; the table that causes it is not set aside. A worker that has lost the leader for 20 s no longer holds
 garbage back, so its long reads can then fail.

@@ -70,5 +70,5 @@ The first three were switched on in one build, in turn. A first form of the last
 
 ## What is left
 
-[The list](../docs/indexes.md#hot-keys) has what is not spread. Also, only the hottest key decides: forty equal keys on 32 workers are not salted, although three or four may fall to one.
+[The list](../docs/reference/indexes.md#hot-keys) has what is not spread. Also, only the hottest key decides: forty equal keys on 32 workers are not salted, although three or four may fall to one.
 A sample reads the start of a few partitions, so in a very large table it misses a key that is hot only among the newest rows.

@@ -1,7 +1,7 @@
 # Changing tables and views under their readers
 
 **Problem.** A column couldn't be added, a table couldn't be emptied, and a view with readers couldn't be replaced. Each must work while streams
-flow and other views stay within 5 s, so none may cost an epoch time in proportion to the data. [docs/changes.md](../docs/changes.md) says what a user
+flow and other views stay within 5 s, so none may cost an epoch time in proportion to the data. [docs/changes.md](../docs/reference/changes.md) says what a user
 sees. The options here were reasoned about, and only the chosen ones were built.
 
 ## Columns

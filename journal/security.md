@@ -44,7 +44,7 @@ itself. An open cluster has no such defence, and relies on `Origin` and `Host`. 
 
 ## The guide, as it was run
 
-The shell blocks of [deploying.md](../docs/deploying.md) were taken from the file and run with other host names: three machines of one
+The shell blocks of [deploying.md](../docs/manual/deploying.md) were taken from the file and run with other host names: three machines of one
 core, systemd 252, etcd 3.4, and SeaweedFS over plain HTTP on a fourth. Three things differed. The binary was a dev build, etcd's was
 copied in rather than installed with apt, and systemd ran in a namespace, as those machines boot without it; so no reboot was tried.
 

@@ -1,7 +1,7 @@
 # Sources
 
 **Problem.** Kafka and PostgreSQL must feed tables exactly once through any fault. For PostgreSQL, a transaction must also be
-seen whole across tables, however large it is, and a table must be able to join at any time. [docs/streams.md](../docs/streams.md)
+seen whole across tables, however large it is, and a table must be able to join at any time. [docs/streams.md](../docs/reference/streams.md)
 says what a user sees. Options without figures were only reasoned about.
 
 ## Fencing comes from the generation

@@ -25,7 +25,7 @@ carrying errors as values, to be raised where the expression reads them: every o
 `sql/rel/guard.rs` derives the condition under which evaluation reaches the subquery, and filters its domain by that. An uncorrelated
 subquery gets a domain of one row or none. Only subqueries that can fail and are guarded pay for this, with a copy of the outer query.
 
-What remains is in [docs/sql.md](../docs/sql.md#errors): cases where PostgreSQL avoids an error by luck of its plan, and promises nothing.
+What remains is in [docs/sql.md](../docs/reference/sql.md#errors): cases where PostgreSQL avoids an error by luck of its plan, and promises nothing.
 
 ## The fuzzer
 

@@ -1,7 +1,7 @@
 # Upstream's types and DDL
 
 **Problem.** A followed table must give PostgreSQL's answer or an error. It gave other answers in three ways ([bugs.md](bugs.md)): through types
-that we lack, through values that we can't hold, and through DDL, which PostgreSQL doesn't log. [docs/streams.md](../docs/postgres.md#types) says
+that we lack, through values that we can't hold, and through DDL, which PostgreSQL doesn't log. [docs/streams.md](../docs/reference/postgres.md#types) says
 what a user sees. Options without figures were only reasoned about.
 
 ## Types that we lack

@@ -104,7 +104,7 @@ The phases of those three:
 
 In the first run their admission took 1.85 s, and the commit with the first read 2.62. So those two gained 1.8 s, and the stages lost as much. The last were again slow machines: worker 9's host took 1.1 of its cores.
 
-**Staleness,** over 35 commits without a fault, by the leader's [phases](../docs/watching.md#where-staleness-comes-from). Each figure is the median over those commits, in ms.
+**Staleness,** over 35 commits without a fault, by the leader's [phases](../docs/reference/watching.md#where-staleness-comes-from). Each figure is the median over those commits, in ms.
 
 | phase | the median worker | 90% | the last |
 | --- | --: | --: | --: |

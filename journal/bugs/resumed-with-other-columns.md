@@ -12,7 +12,7 @@
 - **Cost.** While a subscriber with outdated columns stays connected, it takes one more commit in 32 epochs, and no subscriber of that view
   can resume from those epochs. That is a known issue:
   `test_a_subscriber_with_old_columns_keeps_no_later_one_from_resuming`. The catalog's format changes.
-- **Why no fix is possible.** Suppose all three of these, [as documented](../../docs/subscribing.md): (1) a connected subscriber stays across a replacement, with its own columns; (2) each is told every commit;
+- **Why no fix is possible.** Suppose all three of these, [as documented](../../docs/reference/subscribing.md): (1) a connected subscriber stays across a replacement, with its own columns; (2) each is told every commit;
   (3) one resumes on a new connection, by an epoch alone. Let a replacement turn `(g, total)` into `(total, g)`. Client A subscribed before it, and B after. By 1 and 2 both are told some epoch E, at which A holds `(2, 5)`
   and B `(5, 2)`; in a trial they shared 27 of B's 28 epochs. Both lose their connections, and that row is deleted. By 3 each sends `SUBSCRIBE v SINCE E`, and if they are one user on one machine, the very same bytes. So whatever the cluster
   has stored, an answer that B can get, A can get too. B needs `(5, 2)` retracted and A `(2, 5)`, and either retraction corrupts the other's copy. Only an error is safe for both.

@@ -10,7 +10,7 @@
   A second look found that `IN` didn't bring a list's `timestamp`s to `timestamptz`, which shows in an hour that the clocks skip; and that `SHOW CREATE`
   gave a statement that made another view in another zone. Both are mended. So are refusals of ordinary work that this fix had brought: `generate_series` and
   `RANGE` by days, `extract` of the offset or of a computed field, and a literal as a `DEFAULT`, which is now stored with its offset.
-- **Cost.** In such a session, `0A000` for two things that [clients.md](../../docs/clients.md) lists, and `22023` for a zone that is unknown. Its views compute in its zone, and so differ
+- **Cost.** In such a session, `0A000` for two things that [clients.md](../../docs/reference/clients.md) lists, and `22023` for a zone that is unknown. Its views compute in its zone, and so differ
   from the same text in UTC; `SHOW CREATE` says so, by `WITH (timezone = ...)`. A series by days is one array there, of at most 64 MiB, and a view with `RANGE` by days
   recomputes whole partitions, as by months. The catalog's format changes.
 - **Tests.** `tests/language/test_zones.py`, `test_the_zone_that_jdbc_sends_is_honoured`.

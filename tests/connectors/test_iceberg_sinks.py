@@ -539,7 +539,7 @@ def test_the_guide_runs(lake, tansu):
     tansu.create("orders", 1)
     for id, order in enumerate(orders):
         tansu.send("orders", [order | {"total": str(order["total"])}], 0, (may + id - 60) * 1000)
-    guide = (Path(__file__).parents[2] / "docs/iceberg-sinks.md").read_text().partition("\n## Options")[0]
+    guide = (Path(__file__).parents[2] / "docs/reference/iceberg-sinks.md").read_text().partition("\n## Options")[0]
     for shown, actual in [
         ("https://catalog.example.com/api", lake.front.address),
         ("'main'", "'s3://warehouse'"),

@@ -1,4 +1,4 @@
-"""docs/pipeline.md, with its own statements: the sink's topic ends with DuckDB's result."""
+"""docs/reference/pipeline.md, with its own statements: the sink's topic ends with DuckDB's result."""
 
 import contextlib
 import itertools
@@ -19,7 +19,7 @@ from harness.bucket import Bucket
 from harness.readback import Readback, avro_decoder
 from harness.registry import Registry
 
-GUIDE = (Path(__file__).parents[2] / "docs/pipeline.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs/reference/pipeline.md").read_text()
 #: May begins with this order. A few countries and slots are far busier than the rest.
 FIRST_OF_MAY = 200_000
 ORDERS = f"""CREATE TABLE orders AS SELECT id, ['NO', 'DE', 'FR', 'US'][1 + floor(4 * random() ^ 3)::int] AS country,

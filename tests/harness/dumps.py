@@ -1,4 +1,4 @@
-"""Copying a cluster's definitions as docs/deployments.md says."""
+"""Copying a cluster's definitions as docs/reference/dbt-and-dumps.md says."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""A closed cluster with the analysts of docs/rights.md, and their sessions."""
+"""A closed cluster with the analysts of docs/reference/rights.md, and their sessions."""
 
 import contextlib
 

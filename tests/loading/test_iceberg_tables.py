@@ -427,7 +427,7 @@ def test_the_guides_examples_run(server, launch, create, folder):
         "/api/v1/config?warehouse=main": (200, {}),
         "/api/v1/namespaces/shop/tables/orders": (200, loaded),
     }
-    guide = (Path(__file__).parents[2] / "docs/loading.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/reference/loading.md").read_text()
     guide = guide.replace("s3://lake", str(folder)).replace("https://catalog.example.com", address)
     cluster = launch(external=[folder, address], workers=1)
     cluster.sql("CREATE TABLE orders (id int)")

@@ -9,7 +9,7 @@ import pytest
 from harness import outcome
 
 ROOT = Path(__file__).parents[2]
-DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")])
+DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")])
 FENCED = re.compile(r"^```(\w*)\n(.*?)^```", re.MULTILINE | re.DOTALL)
 
 
@@ -97,7 +97,7 @@ def test_the_readme_ends_with_at_most_five_issues_the_wrong_answers_first():
 
 
 def test_the_architecture_names_code_that_exists():
-    paths = re.findall(r"`(\w+)/([\w/.]+)`", prose(ROOT / "ARCHITECTURE.md") + prose(ROOT / "docs/internals.md"))
+    paths = re.findall(r"`(\w+)/([\w/.]+)`", prose(ROOT / "ARCHITECTURE.md") + prose(ROOT / "docs/internals/README.md"))
     places = [ROOT / "crates" / crate / "src" / rest for crate, rest in paths if (ROOT / "crates" / crate).is_dir()]
     assert places and not [place for place in places if not place.exists() and not place.with_suffix(".rs").exists()]
 
@@ -111,7 +111,7 @@ def test_the_readme_shows_what_happens(cluster):
 
 def test_troubleshooting_quotes_errors_as_they_are_given(cluster):
     """Those that one session can provoke at once. The page's queries of the system views run too."""
-    page = (ROOT / "docs/troubleshooting.md").read_text()
+    page = (ROOT / "docs/manual/troubleshooting.md").read_text()
     cluster.sql(
         "CREATE TABLE trips (id int PRIMARY KEY, price int, miles int)",
         "CREATE MATERIALIZED VIEW rates AS SELECT id, price / miles AS rate FROM trips",

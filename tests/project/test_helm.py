@@ -24,7 +24,7 @@ from harness.processes import spawn
 
 ROOT = Path(__file__).parents[2]
 CHART = ROOT / "deploy/helm/seamline"
-GUIDE = yaml.safe_load(re.search(r"```yaml\n(.*?)```", (ROOT / "docs/kubernetes.md").read_text(), re.DOTALL)[1])
+GUIDE = yaml.safe_load(re.search(r"```yaml\n(.*?)```", (ROOT / "docs/reference/kubernetes.md").read_text(), re.DOTALL)[1])
 EVERYTHING = {"newCluster": True, "builders": {"replicas": 1}, "monitoring": {"secret": "scraper"}}
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="install Helm")
@@ -201,7 +201,7 @@ def test_the_rendered_commands_make_a_cluster_that_drains_and_has_the_metrics(st
     rules = objects["PrometheusRule", "seamline"]["spec"]["groups"][0]["rules"]
     used = set(re.findall(r"(\w+){", " ".join(dashboard_queries() + [rule["expr"] for rule in rules]))) - {"up"}
     # A metric without samples, such as the lag of sources, is in no scrape, but the guide to watching lists it.
-    listed = (ROOT / "docs/watching.md").read_text()
+    listed = (ROOT / "docs/reference/watching.md").read_text()
     assert [name for name in used if name not in metrics and f"`{name.removeprefix('seamline_')}" not in listed] == []
     assert 'seamline_phase_seconds{phase="period",statistic="max"}' in metrics
 

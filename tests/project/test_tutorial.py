@@ -7,7 +7,7 @@ from project.test_documents import FENCED, ROOT
 
 
 def test_the_tutorial_shows_what_happens(cluster):
-    blocks = FENCED.findall((ROOT / "docs/tutorial.md").read_text())
+    blocks = FENCED.findall((ROOT / "docs/manual/tutorial.md").read_text())
     script = "".join(code for language, code in blocks if language == "sql")
     steps = re.findall(r"([^;]+);(?: +-- (.*))?", script)
     assert len(steps) == script.count(";") > 0

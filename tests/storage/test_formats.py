@@ -2,7 +2,7 @@
 
 This finds all types that the stored ones are made of, and describes each field and variant in one line.
 `formats/N.txt` has those lines for the released format N, and `formats/unreleased.txt` for the one that is being worked
-on. docs/formats.md has the rules.
+on. docs/internals/formats.md has the rules.
 
     python tests/storage/test_formats.py            records the unreleased format
     python tests/storage/test_formats.py release    freezes it

@@ -1,4 +1,4 @@
-"""docs/closing-periods.md, with its own statements: totals outlive their rows, and count each day just once."""
+"""docs/reference/closing-periods.md, with its own statements: totals outlive their rows, and count each day just once."""
 
 import contextlib
 import itertools
@@ -13,7 +13,7 @@ import pytest
 
 from harness import in_background, patiently, until
 
-GUIDE = (Path(__file__).parents[2] / "docs/closing-periods.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs/reference/closing-periods.md").read_text()
 SET_UP, CLOSE, DELETE, RETAIN = re.findall(r"(?s)```sql\n(.*?)```", GUIDE)
 TOTALS = "SELECT * FROM all_time ORDER BY 1"
 

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains how to install and run this chart.
+# docs/reference/kubernetes.md explains how to install and run this chart.
 
 # An image that is built from the repository's Dockerfile, such as registry.example.com/seamline:1.
 image: ""

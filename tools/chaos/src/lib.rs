@@ -1,7 +1,7 @@
 //! `seamline chaos`: breaks a cluster under load, records what its clients see, and judges the record.
 //!
 //! It was written from the documents, not from the code, and reaches the cluster only as any user can: SQL, Flight,
-//! `cluster.json` and signals. `docs/chaos.md` lists what it checks.
+//! `cluster.json` and signals. `docs/internals/chaos.md` lists what it checks.
 //!
 //! The `load` and the `nemesis` write a `history`. The `check` is a pure function of that history and of the `model`.
 
@@ -59,7 +59,7 @@ pub struct Options {
     keep: bool,
     /// Run nothing: judge the history of an earlier run.
     // Saves running a cluster again; the saving was not measured. Off because it needs a kept history. Turn it on after
-    // a change to the checks. No journal entry covers it; see docs/chaos.md.
+    // a change to the checks. No journal entry covers it; see docs/internals/chaos.md.
     #[arg(long, value_name = "FILE", conflicts_with = "connect")]
     check: Option<PathBuf>,
     /// Inject no faults: use these workers of a running, empty cluster, whose Flight ports follow their SQL ports.

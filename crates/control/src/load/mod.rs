@@ -4,7 +4,7 @@
 //! > beyond a budget: its own, or [its owner's](owners).
 //!
 //! Workers do the holding back, by their tables' quotas. The leader only measures, and decides on new views: [`admission`] says which
-//! fit, and [`waits`] for how long the others may wait. `docs/freshness.md` argues why that bounds staleness.
+//! fit, and [`waits`] for how long the others may wait. `docs/internals/freshness.md` argues why that bounds staleness.
 //!
 //! There are two measures of a data epoch. Its *load* is the share of the time for which it has the busiest worker's cores. Its
 //! *occupancy* is the share that it takes by the wall clock, waits for the store and for peers included.

@@ -73,7 +73,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("backfill_rate_limit", "unlimited", Domain::Rate),
     // CREATE returns once the definition is committed, and not after the backfill; the gain was not measured. Off so
     // that success means a readable view, and a refusal is the statement's error. Turn it on for a client that can't
-    // wait, and watch `seamline.views`. No journal entry covers it; see docs/clients.md.
+    // wait, and watch `seamline.views`. No journal entry covers it; see docs/reference/clients.md.
     ("background_ddl", "off", Domain::Boolean),
     // `never` keeps a change to a join's small side to a lookup, where a rescan takes 5 to 8 ns for each row of the
     // large side. `always` lets tests have broadcast joins on small tables; its gain was not measured. Both are off

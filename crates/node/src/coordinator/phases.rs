@@ -1,4 +1,4 @@
-//! Times the phases of each commit, from the barriers and reports that pass the leader. `docs/watching.md` explains each phase.
+//! Times the phases of each commit, from the barriers and reports that pass the leader. `docs/reference/watching.md` explains each phase.
 //!
 //! All times are differences on one machine's clock. It only watches, and decides nothing.
 

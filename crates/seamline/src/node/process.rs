@@ -113,7 +113,7 @@ pub fn prepare() {
     let log = log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
     // SEAMLINE_LOG_FORMAT=json makes each line an object; the gain was not measured. Why it is off is not recorded.
     // Turn it on where a program collects the logs, as deploy/seamline.env does. No journal entry covers it; see
-    // docs/watching.md.
+    // docs/reference/watching.md.
     match std::env::var("SEAMLINE_LOG_FORMAT").as_deref() {
         Ok("json") => log.json().flatten_event(true).init(),
         _ => log.init(),

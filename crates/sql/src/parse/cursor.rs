@@ -52,7 +52,7 @@ impl Reader<'_> {
         let (cursor, mut timeout) = (self.identifier()?, None);
         // A `timeout` has FETCH return the rows that have come by then; the gain was not measured. Off so that FETCH
         // gives as many rows as were asked for. Give one to poll a subscription that may be quiet. No journal entry
-        // covers it; see docs/subscribing.md.
+        // covers it; see docs/reference/subscribing.md.
         if self.eat("with") {
             if !(self.parser.consume_token(&Token::LParen) && self.eat("timeout")) {
                 return Err(self.unexpected());

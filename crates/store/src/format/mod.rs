@@ -1,4 +1,4 @@
-//! The format of stored metadata: entries of the log, catalogs, manifests and scan positions. `docs/formats.md` has its rules.
+//! The format of stored metadata: entries of the log, catalogs, manifests and scan positions. `docs/internals/formats.md` has its rules.
 //!
 //! Each entry or document opens with a *header*: four letters, and the format's version in four digits. A [`tagged`] record follows.
 //!

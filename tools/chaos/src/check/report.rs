@@ -1,4 +1,4 @@
-//! The promises, numbered as in `docs/chaos.md`, and how each fared.
+//! The promises, numbered as in `docs/internals/chaos.md`, and how each fared.
 
 use std::collections::BTreeMap;
 use std::fmt;

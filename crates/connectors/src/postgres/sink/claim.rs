@@ -42,7 +42,7 @@ pub async fn define(
 ) -> Result<()> {
     // With a `primary_key`, an epoch that removes a row needn't scan the receiving table; the gain was not measured.
     // Off because the columns must be unique in the rows that are sent. Give it whenever some are, above all for a
-    // large table. No journal entry covers it; the nearest is journal/sinks.md, and docs/streams.md describes it.
+    // large table. No journal entry covers it; the nearest is journal/sinks.md, and docs/reference/streams.md describes it.
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
     for option in Sink::COLUMN_OPTIONS {
         options.text(option);
