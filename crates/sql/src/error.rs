@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Error, SqlState};
+use sqlparser::tokenizer::Location;
 
 pub const UNDEFINED_DATABASE: SqlState = SqlState::new("3D000");
 pub const RESERVED_NAME: SqlState = SqlState::new("42939");

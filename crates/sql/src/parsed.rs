@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
-use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::binding::Binding;
 use seamline_core::ipc::column_bytes;
 use seamline_core::memory::measured;
 use seamline_core::{Catalog, RelationId, Result};
+use sqlparser::ast::visit_relations;
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};

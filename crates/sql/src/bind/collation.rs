@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use datafusion::sql::sqlparser::ast::ObjectName;
 use recursive::recursive;
 use seamline_core::catalog::{self, Column};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::ObjectName;
 
 use super::ctype::Ctypes;
 use super::{Binder, Table};

@@ -3,8 +3,8 @@
 //! An item of `FROM` goes by its alias, or else by its own name. A relation without an alias can also be named with its schema,
 //! which tells it from its namesakes. The innermost scope that has the item, or for a bare name the column, is the one meant.
 
-use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Ident, ObjectName};
 
 use super::Binder;
 use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, unsupported};

@@ -11,8 +11,8 @@
 
 use std::mem;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments};
 use seamline_core::Result;
+use sqlparser::ast::{self, Expr, FunctionArguments};
 
 use super::Binder;
 use super::ctype::Operand;

@@ -20,8 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::access::{Named, Privileges};
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::cancel::checkpoint;
@@ -33,6 +31,8 @@ use seamline_core::login::Actor;
 use seamline_core::rights::Need;
 use seamline_core::source::{EnumLabel, Secret, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
+use sqlparser::ast::{Ident, NamedWindowDefinition};
+use sqlparser::tokenizer::Location;
 
 use self::columns::Name;
 use self::expr::coerce::Value;

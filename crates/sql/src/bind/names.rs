@@ -5,8 +5,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::access::{AccessChange, Named};
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{PUBLIC, TEMPORARY, is_temporary, qualify};
@@ -14,6 +12,8 @@ use seamline_core::catalog::{Noun, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result, SqlState};
+use sqlparser::ast::{Ident, ObjectName};
+use sqlparser::tokenizer::Location;
 
 use super::{Binder, Context};
 use crate::error::{UNDEFINED_SCHEMA, unsupported};

@@ -7,11 +7,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{ObjectName, Spanned};
-use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Reference, Relation, Sql, SystemColumns};
 use seamline_core::{RelationId, Result, SqlState};
+use sqlparser::ast::{ObjectName, Spanned};
+use sqlparser::tokenizer::{Location, Span};
 
 use super::ctype::Tables;
 use super::{Binder, Output, Table, Zones};

@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::ast::SetExpr;
-use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
 use seamline_core::catalog::{Collation, Column, Expiry, Noun, Reference, Relation, Sql};
 use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
+use sqlparser::ast::SetExpr;
+use sqlparser::tokenizer::{Span, Token};
 
 use crate::parse::{
     Edits, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,

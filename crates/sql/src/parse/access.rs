@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::sql::sqlparser::ast::ObjectName;
 use seamline_core::access::{AccessChange, Granted, Named, Privileges, RoleName};
 use seamline_core::cluster::Command;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::ObjectName;
 
 use super::{MAX_LISTED, Reader, Syntax};
 use crate::error::{refuse, unsupported};

@@ -4,9 +4,9 @@
 //! values. It reports the failure of that last attempt, a word or two after the parenthesis. Parsing the subquery by itself
 //! finds the real one.
 
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::ParserError;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::dialect;
 use super::tokens::tokenize;

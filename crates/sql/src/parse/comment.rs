@@ -1,10 +1,10 @@
 //! `COMMENT ON`.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 use seamline_core::access::Named;
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
+use sqlparser::tokenizer::Token;
 
 use super::{Reader, Syntax, fold};
 

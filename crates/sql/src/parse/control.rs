@@ -1,7 +1,7 @@
 //! The statements that concern the session alone.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
+use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use crate::error::unsupported;

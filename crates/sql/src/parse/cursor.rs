@@ -1,8 +1,8 @@
 //! `SUBSCRIBE`, and the cursors that it or a query is fetched through.
 
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
 
 use super::Control;
 use super::{Reader, Syntax};

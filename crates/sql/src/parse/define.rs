@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use arrow::array::AsArray;
-use datafusion::sql::sqlparser::ast::{
-    ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, Query, TableConstraint,
-};
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 use seamline_core::catalog::Noun;
 use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
+use sqlparser::ast::{
+    ColumnOption, Expr, ObjectName, ObjectNamePart, OrderByExpr, PrimaryKeyConstraint, Query, TableConstraint,
+};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Span, Token};
 
 use super::{Alteration, Destination, NewColumn, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::{INVALID_TABLE_DEFINITION, unsupported};

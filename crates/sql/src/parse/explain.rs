@@ -1,8 +1,8 @@
 //! `EXPLAIN` and its options.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::cluster::Figures;
 use seamline_core::{Result, SqlState};
+use sqlparser::tokenizer::Token;
 
 use super::{Reader, Syntax};
 use crate::error::unsupported;

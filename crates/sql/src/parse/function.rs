@@ -1,9 +1,9 @@
 //! `CREATE FUNCTION` and `DROP FUNCTION`, for a function in SQL that is one expression.
 
-use datafusion::sql::sqlparser::ast::{DataType, Expr, Ident, ObjectName};
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
+use sqlparser::ast::{DataType, Expr, Ident, ObjectName};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
 
 use super::{Control, Edits, NewColumn, Reader, Syntax, print, reparse};
 use crate::error::{INVALID_FUNCTION_DEFINITION, refuse};

@@ -1,8 +1,8 @@
 //! Where `sqlparser` would read PostgreSQL's SQL as something else, its tokens are changed into some that it reads rightly.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword::{self, *};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 /// Stands before an expression that must not be read as a query. The dialect skips it, and no text has such a token.
 pub static EXPRESSION_MARK: Token = Token::Word(Word { value: String::new(), quote_style: None, keyword: NoKeyword });

@@ -23,16 +23,16 @@ mod user;
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::ast::{self, ColumnOption, Ident, ObjectName, TableConstraint};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use seamline_core::access::{Granted, RoleName};
 use seamline_core::cancel::{Cancel, checkpoint};
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
+use sqlparser::ast::{self, ColumnOption, Ident, ObjectName, TableConstraint};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{IsOptional, Parser, ParserError};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;

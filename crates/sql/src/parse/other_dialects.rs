@@ -1,8 +1,8 @@
 //! What other streaming engines' SQL has and Seamline's lacks, each with the spelling that works here.
 
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Error;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
 
 use super::unread::end_of;
 use crate::error::unsupported_but;

@@ -1,7 +1,7 @@
 //! Tells the clause `QUALIFY` from a name. PostgreSQL lacks the clause, so a column, a table or an alias may be called `qualify`.
 
-use datafusion::sql::sqlparser::keywords::Keyword::*;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::keywords::Keyword::*;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::grammar::{ends_operand, keyword};
 

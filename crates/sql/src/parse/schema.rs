@@ -1,10 +1,10 @@
 //! `CREATE`, `ALTER` and `DROP` of schemas.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 use seamline_core::access::{AccessChange, Named, RoleName};
 use seamline_core::catalog::name::PUBLIC;
 use seamline_core::cluster::Command;
+use sqlparser::tokenizer::Token;
 
 use super::{Reader, Syntax};
 use crate::error::{RESERVED_NAME, UNDEFINED_DATABASE, refuse};

@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::mem::{Discriminant, discriminant};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, ValueWithSpan, Visit, Visitor};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::ast::{Expr, Ident, ValueWithSpan, Visit, Visitor};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use super::fold;
 

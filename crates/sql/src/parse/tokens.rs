@@ -1,9 +1,9 @@
 //! Text to tokens that are safe to parse: not too deep, and with the keywords that PostgreSQL has.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use seamline_core::{Result, SqlState};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 use super::dialect::MAX_RECURSION;
 use super::{grammar, qualify};

@@ -1,7 +1,7 @@
 //! The clauses of PostgreSQL's that `sqlparser` can't read. A syntax error within one means that it is unsupported.
 
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Location, Token};
 
 /// The tokens of each, and its name. `_` stands for a word, `?` for any token, and `...` for any words, commas and periods.
 const CLAUSES: &[(&str, &str)] = &[

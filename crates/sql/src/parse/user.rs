@@ -1,11 +1,11 @@
 //! `CREATE`, `ALTER` and `DROP` of users and roles. A password gets no further than this.
 
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::access::{AccessChange, RoleName};
 use seamline_core::cluster::Command;
 use seamline_core::user::{Role, User, UserChange, UserOptions, Verifier};
 use seamline_core::{Result, SqlState};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
 
 use super::control::Control;
 use super::{Reader, Syntax, fold};

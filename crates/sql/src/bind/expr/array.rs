@@ -1,7 +1,7 @@
 //! Arrays and JSON: the expressions and functions that take values of any type.
 
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, Subscript};
 use seamline_core::Result;
+use sqlparser::ast::{AccessExpr, Expr, Subscript};
 
 use super::coerce::{Value, common_type, meeting, wider};
 use super::signature::undefined;

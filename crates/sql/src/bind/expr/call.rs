@@ -1,10 +1,10 @@
 //! The parts of a call, be it of a function, an aggregate or a window function.
 
-use datafusion::sql::sqlparser::ast::{
+use seamline_core::{Result, SqlState};
+use sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArgOperator, NullTreatment, OrderByExpr, OrderBySort,
 };
-use datafusion::sql::sqlparser::tokenizer::Location;
-use seamline_core::{Result, SqlState};
+use sqlparser::tokenizer::Location;
 
 use super::{Value, unnest};
 use crate::bind::Binder;

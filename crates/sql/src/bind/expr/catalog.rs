@@ -1,7 +1,7 @@
 //! `pg_catalog`'s relations and functions, and the types that show an OID as a name.
 
-use datafusion::sql::sqlparser::ast::DataType;
 use seamline_core::{Catalog, Error, Result, SqlState};
+use sqlparser::ast::DataType;
 
 use super::coerce::sql_type;
 use super::signature::{Body, Signature};

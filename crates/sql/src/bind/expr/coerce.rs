@@ -1,8 +1,8 @@
 //! Which types convert to which, and what type an expression of several gets.
 
-use datafusion::sql::sqlparser::ast::{DataType, Expr};
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::Result;
+use sqlparser::ast::{DataType, Expr};
+use sqlparser::tokenizer::Location;
 
 use crate::bind::Binder;
 use crate::error::{CANNOT_COERCE, TYPE_MISMATCH, UNDEFINED_FUNCTION, unsupported};

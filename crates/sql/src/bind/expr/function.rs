@@ -1,12 +1,12 @@
 //! Function calls, and the functions that no fixed signature describes.
 
 use arrow::array::TimestampMicrosecondArray;
-use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{
+use seamline_core::{Error, Result, SqlState};
+use sqlparser::ast::helpers::attached_token::AttachedToken;
+use sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
-use datafusion::sql::sqlparser::tokenizer::Location;
-use seamline_core::{Error, Result, SqlState};
+use sqlparser::tokenizer::Location;
 
 use super::aggregate::is_aggregate;
 use super::call::{Call, arguments};

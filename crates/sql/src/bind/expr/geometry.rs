@@ -1,7 +1,7 @@
 //! Points and polygons, where they are made just to be compared: `point(lon, lat) <@ shape::polygon`, and distances.
 
-use datafusion::sql::sqlparser::ast::{CastKind, Expr, FunctionArg};
 use seamline_core::Result;
+use sqlparser::ast::{CastKind, Expr, FunctionArg};
 
 use super::call::arguments;
 use super::coerce::Value;

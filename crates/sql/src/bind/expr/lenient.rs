@@ -1,8 +1,8 @@
 //! Conversions that give NULL or false for a bad value, where others would fail the whole query or view.
 
-use datafusion::sql::sqlparser::ast::{DataType, FunctionArgumentClause, FunctionArgumentList};
-use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::{Error, Result};
+use sqlparser::ast::{DataType, FunctionArgumentClause, FunctionArgumentList};
+use sqlparser::tokenizer::Token;
 
 use super::call::{arguments, as_path};
 use super::coerce::Value;

@@ -24,11 +24,11 @@ pub mod time;
 pub mod window;
 pub mod zone;
 
-use datafusion::sql::sqlparser::ast::{
+use seamline_core::{Result, SqlState};
+use sqlparser::ast::{
     self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DateTimeField, Expr, TrimWhereField, UnaryOperator,
 };
-use datafusion::sql::sqlparser::tokenizer::Location;
-use seamline_core::{Result, SqlState};
+use sqlparser::tokenizer::Location;
 
 pub(super) use self::coerce::Value;
 pub use self::coerce::sql_type;

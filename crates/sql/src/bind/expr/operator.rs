@@ -1,7 +1,7 @@
 //! Operators: comparisons, arithmetic, and the rest.
 
-use datafusion::sql::sqlparser::ast::BinaryOperator;
 use seamline_core::Result;
+use sqlparser::ast::BinaryOperator;
 
 use super::array::is_array;
 use super::coerce::{Value, common_type, meeting};

@@ -3,9 +3,9 @@
 //! Each is an expression over a [`Fold::Pick`] or two. A view has the engine keep each group's values in order. In a read,
 //! a pick is computed like `string_agg`, by a window over its whole group, which hands the result to one of the group's rows.
 
-use datafusion::sql::sqlparser::ast::OrderByExpr;
 use seamline_core::plan::Pick;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::OrderByExpr;
 
 use super::aggregate::ARGUMENTS;
 use super::array::array_of;

@@ -2,8 +2,8 @@
 //!
 //! No type holds one. So such an operator becomes an expression of their parts, which a join can use as it does any other.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{BinaryOperator, Expr};
 
 use super::row::{as_call, listed};
 use super::unnest;

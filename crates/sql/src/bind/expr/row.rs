@@ -2,8 +2,8 @@
 //!
 //! No type holds a row. So one may stand only where it is taken apart at once: in a comparison, a test for NULL, a `count`, or JSON.
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, ObjectName};
 use seamline_core::Result;
+use sqlparser::ast::{Expr, FunctionArguments, ObjectName};
 
 use super::array::array_of;
 use super::call::arguments;

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::sql::sqlparser::ast::{Expr, Query};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Expr, Query};
 
 use super::aggregate::{Operands, expand};
 use super::folds::Folds;

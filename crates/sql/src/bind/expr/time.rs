@@ -1,8 +1,8 @@
 //! Casts and literals that limit the fields or the precision of a time: `timestamp(0)`, `interval '1:30' HOUR TO MINUTE`.
 
-use datafusion::sql::sqlparser::ast::{self, DataType};
 use seamline_core::catalog::Column;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{self, DataType};
 
 use super::coerce::{Value, sql_type};
 use crate::bind::Binder;

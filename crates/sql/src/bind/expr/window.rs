@@ -1,11 +1,11 @@
 //! Window functions.
 
-use datafusion::sql::sqlparser::ast::{
+use seamline_core::plan::Ranking;
+use seamline_core::{Error, Result, SqlState};
+use sqlparser::ast::{
     Expr, Ident, NamedWindowDefinition, NamedWindowExpr, NullTreatment, OrderByExpr, WindowFrame, WindowFrameBound,
     WindowFrameUnits, WindowSpec, WindowType,
 };
-use seamline_core::plan::Ranking;
-use seamline_core::{Error, Result, SqlState};
 
 use super::aggregate::{expand, is_aggregate};
 use super::call::Call;

@@ -4,9 +4,9 @@
 //! [`Local`] function that names it, or is refused. So nothing after the binder knows of a session's zone.
 
 use arrow::array::ArrayRef;
-use datafusion::sql::sqlparser::ast::Expr;
-use datafusion::sql::sqlparser::ast::Value::SingleQuotedString;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::Expr;
+use sqlparser::ast::Value::SingleQuotedString;
 
 use super::{Value, sql_type, unnest};
 use crate::bind::Binder;

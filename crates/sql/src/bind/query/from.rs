@@ -1,13 +1,11 @@
 //! `FROM`: tables, subqueries and joins, and the names that they bring into scope.
 
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
-};
 use seamline_core::access::{Privileges, Role};
 use seamline_core::catalog::name::split;
 use seamline_core::catalog::{Kind, Noun, Relation};
 use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins};
 
 use super::time_windows::is_time_window;
 use super::{Output, Table};

@@ -11,9 +11,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr};
 use seamline_core::plan::Ranking;
 use seamline_core::{Error, Result};
+use sqlparser::ast::{self, Expr, GroupByExpr};
 
 use super::select::Item;
 use crate::bind::expr::call::{Call, arguments};

@@ -11,11 +11,9 @@ mod time_windows;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, LimitClause, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
-};
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{self, Expr, LimitClause, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier};
 
 use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};

@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, Visit, visit_relations};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, Visit, visit_relations};
 
 use super::{Clauses, check_comparable};
 use crate::bind::expr::coerce::common_type;

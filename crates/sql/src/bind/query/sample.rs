@@ -3,10 +3,10 @@
 //! A one-off read draws anew each time. With `REPEATABLE`, and in a view, a row's fate is a hash of the seed and its key, so a
 //! change to a row finds it as its insertion did. Without a key, all its values and its number among equal rows stand for one.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, TableSample, TableSampleKind, TableSampleMethod};
 use seamline_core::catalog::Kind;
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName, TableSample, TableSampleKind, TableSampleMethod};
 
 use super::Table;
 use crate::bind::{Binder, Clause};

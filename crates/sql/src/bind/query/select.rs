@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, UnaryOperator,
-};
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{
+    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, UnaryOperator,
+};
+use sqlparser::tokenizer::Location;
 
 use super::Table;
 use crate::bind::columns::{Found, Name};

@@ -3,8 +3,8 @@
 //! Each column of a set is computed as an array, and one operator spreads all the arrays into rows side by side. Only a
 //! series with constant ends is a source of its own, as it may be too long for an array.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, TableAlias, TableAliasColumnDef};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName, TableAlias, TableAliasColumnDef};
 
 use super::Table;
 use crate::bind::expr::array::{EXPANDED_FIELDS, array_of, is_array};

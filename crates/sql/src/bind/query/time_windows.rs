@@ -4,8 +4,8 @@
 //! each of `size / slide` windows. Windows are aligned to 1970 plus the offset. Both work row by row, so a late row
 //! simply changes its windows: there is no watermark, and no window ever closes.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName};
 
 use super::{Output, Table};
 use crate::bind::expr::array::array_of;

@@ -1,12 +1,12 @@
 //! The statements that change what is recorded about a relation: its grants, owner, comments and schema.
 
-use datafusion::sql::sqlparser::ast::ObjectName;
 use seamline_core::access::{AccessChange, Granted, Named};
 use seamline_core::catalog::Noun;
 use seamline_core::catalog::name::{is_temporary, qualify, split};
 use seamline_core::cluster::Command;
 use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::ObjectName;
 
 use crate::bind::Binder;
 use crate::error::refuse;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use arrow::array::new_null_array;
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::catalog::{Catalog, Column, ColumnChange, Constant, Kind, Relation};
 use seamline_core::cluster::Command;
 use seamline_core::{RelationId, Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName};
 
 use crate::bind::expr::time::declared_column;
 use crate::bind::{Binder, Table, collation};

@@ -4,11 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{
-    self, ColumnOption, Expr, GeneratedAs, ObjectName, OrderByExpr, OrderByOptions, PrimaryKeyConstraint, Spanned,
-    TableConstraint,
-};
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::access::{AccessChange, Named, RoleName, Securable};
 use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{is_temporary, qualify, split, with_suffix};
@@ -19,6 +14,11 @@ use seamline_core::plan::SortKey;
 use seamline_core::rights::Need;
 use seamline_core::source::{Secret, Sink};
 use seamline_core::{RelationId, Result, SqlState};
+use sqlparser::ast::{
+    self, ColumnOption, Expr, GeneratedAs, ObjectName, OrderByExpr, OrderByOptions, PrimaryKeyConstraint, Spanned,
+    TableConstraint,
+};
+use sqlparser::tokenizer::Location;
 
 use super::expiry::take_expiry;
 use super::index_key;

@@ -5,10 +5,6 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
-    SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind, Visit, Visitor,
-};
 use seamline_core::access::Privileges;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Column;
@@ -16,6 +12,10 @@ use seamline_core::catalog::name::split;
 use seamline_core::rights::Need;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{
+    self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
+    SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind, Visit, Visitor,
+};
 
 use crate::bind::Table;
 use crate::bind::columns::{FromItem, ItemKind};

@@ -3,10 +3,10 @@
 //! A view stores only how many rows fail with each message. So this is a read of what the view reads, with a branch for each
 //! operator that can fail. A branch sees only the rows that have passed the operators beneath it.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::access::Privileges;
 use seamline_core::rights::Need;
 use seamline_core::{Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName};
 
 use crate::bind::expr::Value;
 use crate::bind::{Binder, Clause, bounded};

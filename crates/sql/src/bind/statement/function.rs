@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::ObjectName;
 use seamline_core::access::{AccessChange, Named, RoleName};
 use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, RelationId, Result};
+use sqlparser::ast::ObjectName;
 
 use super::define::{bytes_of, reference};
 use crate::bind::Binder;

@@ -1,9 +1,9 @@
 //! The `RETURNING` list of an `INSERT`, an `UPDATE` or a `DELETE`.
 
-use datafusion::sql::sqlparser::ast::SelectItem;
 use seamline_core::access::Privileges;
 use seamline_core::rights::Need;
 use seamline_core::{RelationId, Result};
+use sqlparser::ast::SelectItem;
 
 use crate::bind::expr::array::array_of;
 use crate::bind::{Binder, Clause};

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::Expr;
-use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::name::split;
 use seamline_core::catalog::{Column, Noun, Relation, Sql, SystemColumns};
 use seamline_core::{RelationId, Result};
+use sqlparser::ast::Expr;
+use sqlparser::tokenizer::Location;
 
 use crate::bind::stored::SystemRead;
 use crate::bind::{Binder, Table, Zones, shown_columns};

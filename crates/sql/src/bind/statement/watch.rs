@@ -1,11 +1,11 @@
 //! `SUBSCRIBE`, `VERIFY`, `EXPLAIN` and `LOCK`, which look at stored relations as a whole.
 
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::access::Privileges;
 use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::cluster::Figures;
 use seamline_core::rights::Need;
 use seamline_core::{Epoch, Result, SqlState};
+use sqlparser::ast::{Expr, ObjectName};
 
 use super::define::reference;
 use crate::bind::{Binder, Clause, Zones};

@@ -11,7 +11,7 @@ mod rows;
 
 use std::sync::LazyLock;
 
-use datafusion::sql::sqlparser::ast::ObjectName;
+use sqlparser::ast::ObjectName;
 
 use crate::parse::{NewColumn, NewView, Syntax, fold, statements};
 use crate::value::Type;
