@@ -176,6 +176,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [bindings](bindings.md) | how a statement takes effect only on what it was bound to; every command and write, gone through; the size of the catalog |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [deployments](deployments.md) | views in a block, joined updates, temporary tables and dumps |
+| [old-programs](old-programs.md) | what is kept for old programs, and why; what the first build no longer compiles |
 | [newer-clients](newer-clients.md) | psql 18, PgBouncer and Node's ORMs; routing a cancel request; a `numeric` in Parquet |
 | [rights](rights.md) | owners, roles and grants, and what older stores and scripts need |
 | [revocation-counters](revocation-counters.md) | one counter for each role, in place of a history of rights |
