@@ -23,7 +23,7 @@ between `c85acb54` and `f5b0a632`. No person has. A replacement had to be as str
 - **`CORRECTED_LISTINGS`** replaces one exact text by another. The old statement would create a view with one more column.
 - **The drain's fallback** and its test are gone together: a drain now goes to the second homes at once.
 - **Blocks, pipelines and `seamline chaos`** follow the new transactions. A `DELETE` of no rows that meets a new row now commits, as in PostgreSQL.
-- **Removed marks of known issues.** Each test keeps its assertions, or demands a named error. One was deleted: an old copy beneath a mount, with every node's folder lost, which [nothing can tell](../docs/reference/operations.md) from the store.
+- **Removed marks of known issues.** Each test keeps its assertions, or demands a named error. One was deleted: an old copy beneath a mount, with every node's folder lost, which [nothing can tell](../docs/reference/storage.md#a-folder) from the store.
   A paused site and a delayed stream behave as before; their tests now demand the refusals that keep rows from being lost or served stale.
 - **Stored defaults upstream, sinks' keys and mounts** demand the error, and follow its remedy.
 - **The simulation** skips its comparison of catalogs only at an upgrade's first commit, which has a check of its own. Its new faults and writes are only in new seeds.

@@ -5,7 +5,7 @@
 ## Set-up
 
 Ten virtual machines, linked by tunnels. Three of 2 cores each ran etcd and SeaweedFS (master, volume server, filer with S3; two
-copies, synced), as [operations.md](../docs/reference/operations.md#the-store-and-the-log) says. Four of 2 cores were workers, and two of 1 core coordinators,
+copies, synced), as [storage.md](../docs/reference/storage.md#ways-to-lose-data) says. Four of 2 cores were workers, and two of 1 core coordinators,
 each with HAProxy in front of the three gateways. Nothing restarted a Seamline process but the return of its machine's power. The
 tenth was never hit, could reach both sides of every partition, and ran the checker:
 

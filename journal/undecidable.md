@@ -8,7 +8,7 @@ In each case, two worlds give a node the same inputs, and need opposite actions.
 
 | case | one world | the other, with the same inputs | what prevents it |
 | --- | --- | --- | --- |
-| An old copy beneath a mount, and nodes without their folders | The copy's moment: all nodes were replaced then, and must serve it. | Later commits are on a disk that no node can see. | An empty, immutable mount point, as [operations](../docs/reference/operations.md#the-store-and-the-log) says. `deploy/` uses a bucket, and keeps nodes' folders. |
+| An old copy beneath a mount, and nodes without their folders | The copy's moment: all nodes were replaced then, and must serve it. | Later commits are on a disk that no node can see. | An empty, immutable mount point, as [storage.md](../docs/reference/storage.md#a-folder) says. `deploy/` uses a bucket, and keeps nodes' folders. |
 | A store that confirms writes from memory | It has synced, and answers 200. | It hasn't, and answers 200. Every read agrees until the power fails. | `fs.configure -fsync`, and names in etcd. `deploy/role` sets both. |
 | All clocks ahead at a start | The cluster was down that long, and rows have expired. | It wasn't. Monotonic clocks restart with the machine, and a folder has no clock. | The gap [counts only after an hour](clocks.md#across-restarts). |
 | Two nodes' clocks differ from the start | The leader's is right. | The worker's is. | A third node. |

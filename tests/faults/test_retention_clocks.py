@@ -43,7 +43,7 @@ def rows_after_a_brief_jump(launch, tmp_path, meanwhile, **flags):
 
 
 def restart_one_by_one(cluster):
-    """As operations.md says to. The cluster is never down."""
+    """As the manual says to. The cluster is never down."""
     for node in list(cluster.nodes):
         cluster.restart(node.name)
         patiently(cluster.sql, "FLUSH")

@@ -24,7 +24,7 @@ from harness.processes import spawn
 
 ROOT = Path(__file__).parents[2]
 CHART = ROOT / "deploy/helm/seamline"
-GUIDE = yaml.safe_load(re.search(r"```yaml\n(.*?)```", (ROOT / "docs/reference/kubernetes.md").read_text(), re.DOTALL)[1])
+GUIDE = yaml.safe_load(re.search(r"```yaml\n(.*?)```", (ROOT / "docs/manual/deploying.md").read_text(), re.DOTALL)[1])
 EVERYTHING = {"newCluster": True, "builders": {"replicas": 1}, "monitoring": {"secret": "scraper"}}
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="install Helm")

@@ -1,4 +1,4 @@
-# docs/reference/kubernetes.md explains how to install and run this chart.
+# docs/manual/deploying.md explains how to install this chart, and docs/reference/kubernetes.md how to run it.
 
 # An image that is built from the repository's Dockerfile, such as registry.example.com/seamline:1.
 image: ""
