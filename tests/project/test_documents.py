@@ -97,7 +97,8 @@ def test_the_readme_ends_with_at_most_five_issues_the_wrong_answers_first():
 
 
 def test_the_architecture_names_code_that_exists():
-    paths = re.findall(r"`(\w+)/([\w/.]+)`", prose(ROOT / "ARCHITECTURE.md") + prose(ROOT / "docs/internals/README.md"))
+    pages = ["ARCHITECTURE.md", "docs/internals/README.md", "docs/internals/failures.md"]
+    paths = re.findall(r"`(\w+)/([\w/.]+)`", "".join(prose(ROOT / page) for page in pages))
     places = [ROOT / "crates" / crate / "src" / rest for crate, rest in paths if (ROOT / "crates" / crate).is_dir()]
     assert places and not [place for place in places if not place.exists() and not place.with_suffix(".rs").exists()]
 

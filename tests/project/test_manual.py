@@ -28,12 +28,16 @@ def as_shown(row):
     return b" | ".join(value or b"" for value in row).decode()
 
 
-@pytest.mark.parametrize("chapter", ["concepts", "getting-data-in", "views", "getting-data-out", "transactions", "operating"])
+@pytest.mark.parametrize(
+    "chapter", ["concepts", "getting-data-in", "views", "getting-data-out", "transactions", "operating"]
+)
 def test_the_examples_show_what_happens(launch, tmp_path, chapter):
     cluster = launch(external=tmp_path)
     worker = cluster.workers[0]
     page = (ROOT / f"docs/manual/{chapter}.md").read_text().replace("/tmp/lake", str(tmp_path))
-    page = page.replace("postgresql://seamline@127.0.0.1:4567/seamline", worker.sql).replace("grpc://127.0.0.1:4568", worker.flight)
+    page = page.replace("postgresql://seamline@127.0.0.1:4567/seamline", worker.sql).replace(
+        "grpc://127.0.0.1:4568", worker.flight
+    )
     with cluster.connect() as connection:
         for language, code in FENCED.findall(page):
             if language == "sql" and not OTHER_SYSTEM.search(code):
