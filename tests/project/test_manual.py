@@ -1,4 +1,4 @@
-"""Each chapter of the manual runs from top to bottom in one session, and each statement gives what its comments show."""
+"""Each chapter of the manual runs from top to bottom in one session, and gives what its comments show."""
 
 import re
 
