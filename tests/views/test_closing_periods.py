@@ -1,4 +1,4 @@
-"""docs/reference/closing-periods.md, with its own statements: totals outlive their rows, and count each day just once."""
+"""docs/reference/closing-periods.md, with its own statements: totals outlive their rows, and count each day once."""
 
 import contextlib
 import itertools
