@@ -33,3 +33,11 @@ while that was empty and production restarted. Now a record's id ends in its clu
 Two sinks see each other's records only if they use the same `seamline_sinks`, which follows the user's `search_path`. The catalog shows whether another schema has one, and whether its users can write to the table. If so, `CREATE SINK` asks for `take_over`.
 A mark on the table itself would be exact, but a comment or a trigger needs rights that a sink's user may lack. Keeping `seamline_sinks` in the table's schema needs the right to create there, and misses the existing sinks.
 Reading other schemas' tables of that name was rejected, as their owners could have code run as the sink's user.
+
+That left `take_over` unable to stop the other sink, and [the two took turns](bugs/sinks-took-turns-across-schemas.md). But the table has a mark already: its rows, whose checksum each sink records. A sink holds the table's lock while it is connected,
+so another can have written only between its connections. Hence a sink that has such a rival compares the table with its record when it connects, and stays `down` unless the rows are its own or there are none.
+That takes no right, and also covers sinks that exist and a table that was dropped and created again.
+
+To refuse `take_over` until the rival's right to write is revoked was the other option. It lost as a superuser's right can't be revoked, and it misses existing pairs.
+
+The price is a second scan for each connection, and that such a sink no longer undoes a manual write from while it was away. Its error has an `UPDATE` of its record that lets it. A sink without a rival pays one query of the catalog.

@@ -1,5 +1,6 @@
 """A sink's receiver shows only whole epochs, and ends with exactly the view's rows, whichever side fails."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from harness.cluster import seamline
 from harness.following import catch_up
 from harness.producer import churn, recover
 from harness.relay import Relay
+from harness.releases import release_of_format_30
 from shop import orders
 
 #: The statements that wait for the advisory lock with which a test holds them up.
@@ -262,6 +264,46 @@ def test_a_table_is_not_taken_from_a_sink_whose_user_has_its_records_elsewhere(l
     first.start()
     patiently(first.sql, "INSERT INTO t VALUES (1)")
     await_equal(first, receiver, "report", "t")
+
+
+@pytest.mark.parametrize("release", [contextlib.nullcontext, release_of_format_30], ids=["new", "upgraded"])
+def test_a_sink_whose_records_are_elsewhere_leaves_a_table_alone_that_was_taken_over(launch, receiver, release):
+    receiver.guest().close()
+    receiver.sql("CREATE TABLE report (id int); GRANT ALL ON report TO guest; GRANT CREATE ON DATABASE app TO guest")
+    url = f"postgresql://guest:guest@127.0.0.1:{receiver.port}/app"
+    with psycopg.connect(url, autocommit=True) as guest:
+        guest.execute("CREATE SCHEMA guest")
+    with release():
+        first = launch(workers=1)
+    first.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", sink(receiver, "report", "t", table="public.report", url=url))
+    await_equal(first, receiver, "report", "t")
+    first.kill()
+    receiver.sql("TRUNCATE report")
+    second = launch(workers=1)
+    second.sql("CREATE TABLE t (id int)", "INSERT INTO t VALUES (2)", sink(receiver, "report", "t", take_over="true"))
+    await_equal(second, receiver, "report", "t")
+    second.kill()
+
+    first.start()
+    verdict = "SELECT error FROM seamline.sinks WHERE error LIKE '%taken over%'"
+    until(lambda: patiently(first.sql, verdict) or receiver.sql("TABLE report") != [(2,)], "the first sink has tried")
+    assert receiver.sql("TABLE report") == [(2,)]
+    [(error,)] = until(lambda: first.sql(verdict), "it says why it is down")
+    second.start()
+    patiently(second.sql, "INSERT INTO t VALUES (3)")
+    await_equal(second, receiver, "report", "t")
+
+    # The statement in the error gives the table back.
+    second.kill()
+    [(error,)] = until(lambda: [it for it in first.sql(verdict) if it.error != error], "it has seen the new row")
+    with psycopg.connect(url, autocommit=True) as guest:
+        guest.execute(error.partition("run in the receiver: ")[2])
+    await_equal(first, receiver, "report", "t")
+    first.kill()
+    second.start()
+    await_down(second, "recorded in guest.seamline_sinks")
+    assert receiver.sql("TABLE report") == [(1,)]
+    first.start()
 
 
 def test_a_sink_that_is_dropped_and_created_anew_leaves_each_row_once(small, receiver):

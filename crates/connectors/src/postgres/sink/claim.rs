@@ -8,7 +8,8 @@
 //! may only be disconnected, and so its table takes `take_over`.
 //!
 //! So does a table that a sink could write to whose records are in another schema. Those are never read, as their owner could have
-//! code run as this sink's user.
+//! code run as this sink's user, and so they can't be deleted either. The table's rows decide between two such sinks: one that
+//! connects, and finds rows that it hasn't written, [leaves them alone](taken_over).
 //!
 //! `CREATE SINK` only adds a record, since it may yet fail. The first transaction of a sink's connection deletes the table's
 //! other records, which stops their sinks for good.
@@ -16,7 +17,7 @@
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::catalog::Relation;
 use seamline_core::source::{Secret, Sink};
-use seamline_core::{Catalog, Result, SqlState};
+use seamline_core::{Catalog, Error, Result, SqlState};
 use std::sync::Arc;
 
 use super::Settings;
@@ -122,10 +123,21 @@ async fn check_abandoned(connection: &mut Connection, settings: &Settings, owner
     match connection.column(&statements::rival_positions(settings)).await?.pop() {
         None => Ok(()),
         Some(theirs) => Err(invalid(format!(
-            "{table} may belong to a sink that is recorded in {theirs}, whose users can write to it too. If no row there has it \
-             as its target, or once those rows are deleted, add {TAKE_OVER} = 'true'"
+            "{table} may belong to a sink that is recorded in {theirs}, whose users can write to it too; name another \
+             table, or add {TAKE_OVER} = 'true' to take it"
         ))),
     }
+}
+
+/// Why a sink stays down whose table has changed while it wasn't connected, if a sink with its records in `rival` could have done
+/// that. The table now has the `checksum`.
+pub fn taken_over(settings: &Settings, rival: &str, checksum: i128) -> Error {
+    SqlState::NOT_READY.error(format!(
+        "{} has rows that this sink hasn't written, and may have been taken over by one that is recorded in {rival}. Drop this \
+         sink; or, to have it replace those rows, run in the receiver: {}",
+        settings.table,
+        statements::accept_rows(settings, checksum)
+    ))
 }
 
 /// How the ids of one cluster's sinks end.

@@ -91,6 +91,8 @@ pub struct Receiver<'a> {
     are_others_harmless: bool,
     /// Whether changes have been found not to lead to the right rows, so that all must be sent.
     needs_all: bool,
+    /// Whether the table is known to have no rows of another sink's. That holds for as long as the connection has the table's lock.
+    has_no_rival: bool,
     has_committed: bool,
 }
 
@@ -126,6 +128,7 @@ impl<'a> Receiver<'a> {
             has_own_columns,
             are_others_harmless: false,
             needs_all: false,
+            has_no_rival: false,
             has_committed: false,
         })
     }
@@ -139,6 +142,10 @@ impl<'a> Receiver<'a> {
             )));
         };
         self.check_definition(definition)?;
+        if !self.has_no_rival {
+            self.check_not_taken_over(record[1].parse().ok()).await?;
+            self.has_no_rival = true;
+        }
         let have_others_written = self.have_others_written().await?;
         let (Ok(position), Ok(checksum)) = (record[0].parse(), record[1].parse()) else { return Ok(None) };
         let is_due = Instant::now() >= self.next_audit || have_others_written && !self.are_others_harmless;
@@ -150,6 +157,17 @@ impl<'a> Receiver<'a> {
             }
         }
         Ok((!self.needs_all).then_some(Record { position, checksum }))
+    }
+
+    /// Fails if the table's rows may be those of a sink whose records are in another schema. The sink's own have this `checksum`.
+    async fn check_not_taken_over(&mut self, checksum: Option<i128>) -> Result<()> {
+        const OF_NO_ROWS: i128 = 0;
+        let rivals = self.link.query(&statements::rival_positions(&self.link.settings)).await?;
+        let Some(rival) = rivals.concat().pop() else { return Ok(()) };
+        match self.link.numbers(&self.statements.checksum).await? {
+            [found] if found == OF_NO_ROWS || Some(found) == checksum => Ok(()),
+            [found] => Err(claim::taken_over(&self.link.settings, &rival, found)),
+        }
     }
 
     /// Fails unless the table is still as the statements take it to be.

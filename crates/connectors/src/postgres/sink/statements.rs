@@ -371,6 +371,11 @@ pub fn record(
     )
 }
 
+/// Makes the rows with this `checksum` the sink's own, at no position, so that it replaces them.
+pub fn accept_rows(Settings { positions, id, .. }: &Settings, checksum: i128) -> String {
+    format!("UPDATE {positions} SET epoch = NULL, checksum = {checksum} WHERE id = {}", escape_literal(id))
+}
+
 /// Ends the connections of the sink's earlier workers, which may hold its locks, and gives this one their name.
 pub fn succeed(Settings { session, .. }: &Settings) -> String {
     as_login_role(&format!(
