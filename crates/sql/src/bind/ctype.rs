@@ -133,6 +133,13 @@ impl Ctypes {
             self.has_collate = true;
         }
     }
+
+    /// Notes that those of these columns that have text are in `C`, as the names and other texts of PostgreSQL's catalog are.
+    pub fn note_in_c<'o>(&mut self, columns: impl IntoIterator<Item = &'o Output>) {
+        let texts = columns.into_iter().filter(|it| it.var.ty.element().unwrap_or(it.var.ty).is_collatable());
+        self.columns.extend(texts.map(|it| (it.var.id, Derivation::ImplicitC)));
+        self.has_collate = true;
+    }
 }
 
 impl Binder<'_> {

@@ -65,6 +65,11 @@ fn is_named(call: &ast::Function, test: impl Fn(&str) -> bool) -> bool {
     call.name.0.last().and_then(|it| it.as_ident()).is_some_and(|name| test(&fold(name)))
 }
 
+/// Whether it is `text[]` here, and `name[]` in PostgreSQL.
+fn gives_names(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call) if is_named(call, |name| name == "current_schemas"))
+}
+
 /// The operands that have a say in an expression's collation, unless all do. Those of `OVER` and `ORDER BY` have none.
 fn deciding(expr: &Expr) -> Option<Vec<&Expr>> {
     match expr {
@@ -129,7 +134,9 @@ impl Binder<'_> {
         let outer = mem::take(&mut self.in_c.ctypes.operands);
         let value = bind(self);
         let (mut operands, value) = (mem::replace(&mut self.in_c.ctypes.operands, outer), value?);
+        self.in_c.ctypes.has_collate |= value.ty == Type::Name || gives_names(expr);
         let derived = match expr {
+            _ if gives_names(expr) => Some(Derivation::ImplicitC),
             _ if !self.in_c.ctypes.has_collate => return Ok(value),
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Collate { .. } => return Ok(value),
             Expr::CompoundFieldAccess { .. } => return Ok(value),

@@ -127,6 +127,8 @@ impl Binder<'_> {
             side.ty().map(|ty| if an_array { ty.element().ok_or_else(mismatch) } else { Ok(ty.unbounded()) })
         });
         let element = match elements.collect::<Result<Vec<_>>>()?[..] {
+            // The catalog has text where PostgreSQL has names, and so had `current_user` in views of earlier releases.
+            [Type::Name, Type::Text] | [Type::Text, Type::Name] if matches!(name, "@>" | "<@" | "&&") => Type::Text,
             [a, b] if a != b && (matches!(name, "@>" | "<@" | "&&") || name != "=" && [a, b].contains(&Type::Char)) => {
                 return Err(mismatch());
             }

@@ -43,7 +43,7 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         |entries, body| vec![Signature::lookup(&[OID], Text, entries), Signature::sql(&[OID, Boolean], body)];
     match name {
         "format_type" => sql(&[&[OID, Int]], FORMAT_TYPE),
-        "pg_get_userbyid" => vec![Signature::lookup(&[OID], Text, names::role)],
+        "pg_get_userbyid" => vec![Signature::lookup(&[OID], Type::Name, names::role)],
         "pg_table_is_visible" => vec![Signature::lookup(&[OID], Boolean, names::is_visible)],
         "pg_type_is_visible"
         | "pg_function_is_visible"
@@ -89,7 +89,7 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "pg_size_pretty" => {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
-        "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
+        "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8'::name END"),
         "pg_char_to_encoding" => sql(&[&[Text]], "CASE upper(a) WHEN 'UTF8' THEN 6 ELSE -1 END"),
         "getdatabaseencoding" => sql(&[&[]], "'UTF8'::name"),
         "pg_my_temp_schema" => sql(&[&[]], "coalesce(to_regnamespace('pg_temp_' || pg_backend_pid())::oid, 0::oid)"),

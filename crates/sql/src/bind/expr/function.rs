@@ -303,6 +303,7 @@ impl Binder<'_> {
     /// Those that hold for a whole statement become literals.
     fn changing(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
+        let identifier = |name: &str| Scalar::literal(Type::Name, name);
         let literal = |time| {
             let time = TimestampMicrosecondArray::from(vec![time::timestamp_of(time)]);
             Scalar::literal(Type::TimestampTz, Type::TimestampTz.to_text(&time, 0).unwrap_or_default())
@@ -336,18 +337,20 @@ impl Binder<'_> {
                 Scalar::literal(Type::BigInt, self.context.epoch)
             }
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
-            ("current_database" | "current_catalog", []) => text("seamline"),
+            ("current_database" | "current_catalog", []) => identifier("seamline"),
             ("current_schema", []) => {
-                search_path(self.context).first().map_or(Scalar::null(Type::Text), |schema| text(schema))
+                search_path(self.context).first().map_or(Scalar::null(Type::Name), |schema| identifier(schema))
             }
             ("current_schemas", [implicit]) => {
                 let path = Scalar::literal(Type::TEXTS, array::join(search_path(self.context).iter().map(Some))?);
                 let implicit = self.argument(name, implicit, Type::Boolean)?;
                 self.substitute("CASE WHEN a THEN 'pg_catalog'::text || b WHEN NOT a THEN b END", vec![implicit, path])?
             }
-            ("current_user" | "current_role" | "user", []) if let Some(role) = &self.context.actor.role => text(role),
+            ("current_user" | "current_role" | "user", []) if let Some(role) = &self.context.actor.role => {
+                identifier(role)
+            }
             ("current_user" | "session_user" | "current_role" | "user", []) => {
-                text(setting("session_authorization").as_deref().unwrap_or("seamline"))
+                identifier(setting("session_authorization").as_deref().unwrap_or("seamline"))
             }
             ("current_setting", [name, missing_ok @ ..]) => {
                 let name = self.convert(name.clone(), Type::Text)?;

@@ -294,10 +294,14 @@ impl Binder<'_> {
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
                 let table = if self.is_dumping() { table.dumped() } else { table };
                 let table = self.scan(Source::Catalog(table), table.columns.iter().copied());
+                self.in_c.ctypes.note_in_c(table.columns.iter().filter(|it| pg_catalog::has_collation(&it.name)));
                 self.system_relation(table, written, has_alias)
             }
             _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
                 let table = self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)?;
+                if schema.as_deref() == Some("information_schema") {
+                    self.in_c.ctypes.note_in_c(&table.columns);
+                }
                 self.system_relation(table, written, has_alias)
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {

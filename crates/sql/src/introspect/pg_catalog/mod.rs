@@ -18,6 +18,12 @@ use crate::value::Type;
 
 const SCHEMA: &str = include_str!("schema.sql");
 
+/// The columns that are text here, and have no collation in PostgreSQL, but for those of grants. Nearly all are a `"char"` there.
+const UNCOLLATED: &str = "amtype attalign attcompression attgenerated attidentity attmissingval attstorage castcontext \
+    castmethod collprovider confdeltype confmatchtype confupdtype contype datlocprovider defaclobjtype deptype ev_enabled \
+    ev_type evtenabled initprivs oprkind polcmd privtype proargmodes prokind proparallel provolatile relkind relpersistence \
+    relreplident rolpassword stxkind subskiplsn subtwophasestate tgenabled typcategory typdelim typstorage typtype";
+
 static STATEMENTS: LazyLock<Vec<Syntax>> =
     LazyLock::new(|| statements(SCHEMA).expect("our own SQL").into_iter().map(|(_, syntax)| syntax).collect());
 
@@ -96,6 +102,11 @@ fn split(name: &ObjectName) -> (String, String) {
 /// The view with this name in `pg_catalog` or `information_schema`.
 pub fn view(schema: &str, name: &str) -> Option<&'static NewView> {
     VIEWS.iter().find(|(own, _)| own.1 == name && own.0 == schema).map(|(_, view)| *view)
+}
+
+/// Whether a table's text column with this name has a collation in PostgreSQL, which is then `C`.
+pub fn has_collation(column: &str) -> bool {
+    !column.ends_with("acl") && UNCOLLATED.split_whitespace().all(|it| it != column)
 }
 
 /// Whether `pg_catalog` has a relation with this name.

@@ -188,7 +188,7 @@ CREATE TABLE pg_catalog.pg_ts_template (oid oid, tmplname text, tmplnamespace oi
 -- Views.
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL AS tablespace,
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,
     relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
 FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
@@ -198,12 +198,12 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_matviews AS
-SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL AS tablespace,
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
     relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(c.oid) AS definition
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
+SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL::name AS tablespace,
     pg_get_indexdef(indexrelid) AS indexdef
 FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid JOIN pg_catalog.pg_class i ON i.oid = indexrelid
     JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace;
@@ -213,10 +213,10 @@ SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_available_extensions AS
-SELECT name, default_version, NULL AS installed_version, comment FROM pg_catalog.pg_available_extensions();
+SELECT name, default_version, NULL::text COLLATE "C" AS installed_version, comment FROM pg_catalog.pg_available_extensions();
 
 CREATE VIEW pg_catalog.pg_user_mappings AS
-SELECT oid AS umid, oid AS srvid, srvname, srvowner AS umuser, NULL AS usename, srvoptions AS umoptions
+SELECT oid AS umid, oid AS srvid, srvname, srvowner AS umuser, NULL::name AS usename, srvoptions AS umoptions
 FROM pg_catalog.pg_foreign_server;
 
 CREATE VIEW pg_catalog.pg_largeobject_metadata AS SELECT 0::oid AS oid, 0::oid AS lomowner, NULL::text[] AS lomacl WHERE false;
@@ -319,7 +319,7 @@ VALUES ('default_transaction_isolation', current_setting('default_transaction_is
     ('TimeZone', current_setting('TimeZone'));
 
 CREATE VIEW pg_catalog.pg_stat_activity AS
-SELECT 5::oid AS datid, 'seamline' AS datname, pid, NULL::int AS leader_pid, r.oid AS usesysid, user_name AS usename,
+SELECT 5::oid AS datid, 'seamline'::name AS datname, pid, NULL::int AS leader_pid, r.oid AS usesysid, user_name COLLATE "C" AS usename,
     application_name, NULL AS client_addr, NULL AS client_hostname, NULL::int AS client_port,
     started_at AS backend_start, transaction_started_at AS xact_start, query_started_at AS query_start,
     state_changed_at AS state_change, NULL AS wait_event_type, NULL AS wait_event, state, NULL AS backend_xid,
