@@ -38,5 +38,12 @@ Testing then changed four things:
 - A store of format 31 is checked again. Nothing in it says whether a table is older, so the check must pass any table that format 31 has read rightly. Hence expired messages and nulls don't count, and no column is withheld meanwhile.
 - For the same reason, a doubt ends when a later message replaces its row. Sending rejected rows again is the documented remedy, and would otherwise have left a healthy column withheld.
 
+Those exceptions each [left a false value readable](bugs/upgrade-check-had-exceptions.md), so format 33 drops them, with the separate rules for format 31. Every table of events, whole or flattened, is withheld and checked in the same way, from any earlier format.
+Sound tables pay for that: an `upsert-json` table waits for one read of its topic, and one that format 31 or 32 has created is doubted for expired messages as an older one is. No stored field tells the two apart.
+So the error now lists all withheld columns, and one statement accepts them.
+
+Logs (`format = 'json'`) still stay readable during the check. Their rows are their messages, and their topics may have months of them.
+Two inferences remain for expired messages: that a column without a default in today's schema had none, and that Debezium didn't write a topic whose remaining rows show no sign of it. Without them, every nullable column of every trimmed topic would be withheld.
+
 Under `on_error = 'skip'`, each doubtful row left a reject at first: 400,000 for 400,000 rows without schemas. Now a reader leaves one for each doubt and column, which it remembers only in memory.
 A value inside a JSON string was at first exempt from every doubt, but the whole string may be a default.

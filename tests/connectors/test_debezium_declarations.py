@@ -273,6 +273,81 @@ def test_what_format_31_has_not_sampled_is_checked(launch, mock):
     assert cluster.value("SELECT count(w) FROM t") == 1099
 
 
+@pytest.mark.parametrize("release", [release_of_format_30, release_of_format_31])
+def test_flattened_events_are_not_read_before_they_have_been_checked(launch, mock, release):
+    with release():
+        topic = Topic(cluster := launch(workers=1), mock, format="upsert-json")
+        topic.follow("id int PRIMARY KEY, v int, n int NOT NULL")
+        topic.send(({"id": 1}, {"id": 1, "v": 7, "n": 1}))
+        cluster.kill()
+    set_brokers_up(mock, False)
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT id, n FROM t") == [(1, 1)]
+    assert is_withheld(cluster, "is being checked")
+    set_brokers_up(mock, True)
+    await_check(cluster)
+    assert topic.rows() == [(1, 7, 1)]
+
+
+@pytest.mark.parametrize(
+    "type, first, later, is_doubtful",
+    [
+        ("int", {"v": 7, "__op": "c"}, None, True),
+        ("interval", {"v": MONTH_MICROS}, {"v": None}, True),
+        ("int", {"v": 7}, {"v": 8}, False),
+    ],
+    ids=["no message remains", "an interval", "another producer"],
+)
+def test_expired_messages_may_have_been_flattened_events(launch, mock, type, first, later, is_doubtful):
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="upsert-json")
+        topic.follow(f"id int PRIMARY KEY, v {type}")
+        topic.send(*(({"id": id}, {"id": id} | row) for id, row in enumerate([first, later]) if row))
+        cluster.kill()
+    mock.trim("t", 1)
+    cluster.start()
+    await_check(cluster)
+    assert is_withheld(cluster, "didn't check") == is_doubtful
+
+
+def test_an_expired_null_is_doubted_if_a_schema_shows_that_its_json_is_an_array(launch, mock):
+    events = Debezium(v=FLOATS)
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="debezium-json")
+        topic.follow("id int PRIMARY KEY, v jsonb")
+        topic.send(events.at(1).update(id=1, v=None), events.at(2).insert(id=2, v=[1.5]))
+        cluster.kill()
+    mock.trim("t", 1)
+    cluster.start()
+    await_check(cluster)
+    assert is_withheld(cluster, "didn't check")
+
+
+@pytest.mark.parametrize(
+    "options, is_expired", [({}, True), ({"on_error": "skip"}, False)], ids=["expired", "skipping rejects"]
+)
+def test_what_format_31_has_let_through_is_withheld_until_one_statement_accepts_it(launch, mock, options, is_expired):
+    numbers, strings = Debezium(v=DURATION, w=DURATION), Debezium(v=ISO_INTERVAL, w=ISO_INTERVAL)
+    with release_of_format_30():
+        topic = Topic(cluster := launch(workers=1), mock, format="debezium-json", **options)
+        topic.follow("id int PRIMARY KEY, v interval, w interval")
+        topic.send(numbers.insert(id=0, v=MONTH_MICROS, w=MONTH_MICROS))
+        topic.send(*(strings.at(id).insert(id=id, v="P0Y1M0DT0H0M0S", w="P1D") for id in range(1, 1100)))
+        cluster.kill()
+    with release_of_format_31():
+        cluster.start()
+        await_check(cluster)
+        stored = topic.rows()
+        cluster.kill()
+    if is_expired:
+        mock.trim("t", 1)
+    cluster.start()
+    await_check(cluster)
+    assert is_withheld(cluster, "partial_columns = 'v, w'")
+    cluster.sql("ALTER TABLE t SET (partial_columns = 'v, w')")
+    assert topic.rows() == stored
+
+
 def test_a_table_that_skips_rejects_gets_one_for_each_doubt_and_column(cluster, mock):
     topic = Topic(cluster, mock, format="debezium-json", on_error="skip")
     topic.follow("id int PRIMARY KEY, a int, b int")

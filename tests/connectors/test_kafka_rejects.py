@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from harness import in_background, patiently, refused
+from harness import in_background, outcome, patiently, refused, until
 from harness.debezium import KEEPS_NULLS
 from harness.kafka import await_offsets, await_state, first_release
 from harness.releases import release_of_format_30
@@ -186,6 +186,8 @@ def test_the_rejects_of_the_first_release_block_reads(launch, mock, monkeypatch,
     mock.send("t", [{"id": 100}, {"id": 1000, "at": 1}])
     cluster.start()
     await_offsets(cluster, {"t/0": 4})
+    with cluster.connect() as connection:
+        until(lambda: outcome(connection, "SELECT * FROM t").sqlstate != "55000", "the upgrade's check has ended")
     cluster.sql("DELETE FROM t_rejected WHERE source_offset = 4")
     assert_blocked(cluster, "t")
     definition = cluster.value("SHOW CREATE TABLE t")

@@ -17,8 +17,6 @@ const MAX_NAME_CHARS: usize = 64;
 const ANY: &str = "";
 /// What the name of an [unchecked](UnreadFields::withhold_until_checked) column's entry begins with. No field's has capitals.
 const UNCHECKED: &str = "UNCHECKED ";
-/// The entry of a table that [was sampled](UnreadFields::was_sampled).
-const SAMPLED: &str = "UNCHECKED BUT SAMPLED";
 
 /// For each field, by its name in lower case: the index of the first column that some message with it had no field for. A column
 /// before that has had its value under another name.
@@ -77,18 +75,6 @@ impl UnreadFields {
     /// Has the connector look for such values in all columns, while those stay readable.
     pub fn ask_for_check(&mut self) {
         self.0.insert(UNCHECKED.into(), usize::MAX);
-    }
-
-    /// The same, for a table from format 31, unless that has left it unchecked.
-    pub fn ask_for_check_beyond_sample(&mut self) {
-        if !self.awaits_check() {
-            self.0.insert(SAMPLED.into(), usize::MAX);
-        }
-    }
-
-    /// Whether it is such a table. That release checked only the latest messages of one that was older.
-    pub fn was_sampled(&self) -> bool {
-        self.0.contains_key(SAMPLED)
     }
 
     /// Whether the connector has yet to look.

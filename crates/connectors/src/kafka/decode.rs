@@ -249,11 +249,6 @@ impl Decoder {
         })
     }
 
-    /// Whether anything so far shows that Debezium writes the topic.
-    pub fn is_from_debezium(&self) -> bool {
-        self.interpreter.is_from_debezium()
-    }
-
     /// The doubts that any message could raise, each with its column.
     pub fn possible_doubts(&self) -> Vec<(Doubt, usize)> {
         self.interpreter.possible_doubts()

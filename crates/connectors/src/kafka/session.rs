@@ -238,15 +238,8 @@ impl Session<'_> {
             let find = move |both: &Reread| upgrade::doubted_columns(both, decoder, &offsets, extent);
             Reread::run(snapshot.clone(), self.target(), &self.settings, find).await
         };
-        let doubted = if !self.source.unread_fields.as_ref().is_some_and(UnreadFields::was_sampled) {
-            self.note_unread_fields(&find(Extent::Latest).await?).await?;
-            find(Extent::All).await?
-        } else if self.decoder(&offsets)?.is_from_debezium() {
-            find(Extent::SampledBefore).await?
-        } else {
-            UnreadFields::default()
-        };
-        self.amend_fields(Command::EndColumnCheck(self.table, doubted)).await
+        self.note_unread_fields(&find(Extent::Latest).await?).await?;
+        self.amend_fields(Command::EndColumnCheck(self.table, find(Extent::All).await?)).await
     }
 
     /// Tells whether a partition is this worker's.

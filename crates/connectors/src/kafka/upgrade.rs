@@ -27,10 +27,6 @@ pub enum Extent {
     Latest,
     /// All, and what those that have expired could have been.
     All,
-    /// Those that remain, of a table from format 31. That release either checked the latest at its own upgrade, or has read all
-    /// by today's rules, and nothing says which. So only a message counts that those rules would have rejected when it came:
-    /// none that has expired, and no null, which may be doubted only for what came later.
-    SampledBefore,
 }
 
 /// A doubt, and the index of its column.
@@ -108,8 +104,6 @@ pub fn doubted_columns(
     if extent == Extent::All && offsets.keys().any(is_trimmed) {
         let is_ruled_out = |&(doubt, column): &_| doubt == Doubt::Default && without_default.contains(&column);
         doubted.extend(decoder.possible_doubts().into_iter().filter(|it| !is_ruled_out(it)));
-    } else if extent == Extent::SampledBefore {
-        doubted.retain(|(doubt, _)| !doubt.is_of_null());
     }
 
     let (columns, mut withheld) = (&both.target.relation.columns, UnreadFields::default());

@@ -113,17 +113,25 @@ impl Relation {
     fn check_filled(&self, column: usize) -> crate::Result<()> {
         let Some((source, own)) = self.source.as_ref().zip(self.columns.get(column)) else { return Ok(()) };
         let Some(unread) = source.unread_fields.as_ref().filter(|it| !it.is_empty()) else { return Ok(()) };
-        let name = &*own.name;
-        let mut fields = source.pairs("field_aliases").filter(|it| it.0 == name).map(|it| it.1).chain([name]);
-        let is_filled = fields.all(|field| unread.first_column(field) > column);
-        if name.is_empty()
-            || is_filled && !unread.is_unchecked(column)
-            || source.list(PARTIAL_COLUMNS).chain(source.list("ignored_columns")).any(|accepted| accepted == name)
-        {
+        let is_filled = |column: usize| {
+            let name = &*self.columns[column].name;
+            let mut fields = source.pairs("field_aliases").filter(|it| it.0 == name).map(|it| it.1).chain([name]);
+            fields.all(|field| unread.first_column(field) > column)
+        };
+        let is_withheld = |column: usize| {
+            let name = &*self.columns[column].name;
+            !name.is_empty()
+                && (!is_filled(column) || unread.is_unchecked(column))
+                && source.list(PARTIAL_COLUMNS).chain(source.list("ignored_columns")).all(|accepted| accepted != name)
+        };
+        if !is_withheld(column) {
             return Ok(());
         }
-        let accepted = Vec::from_iter(source.list(PARTIAL_COLUMNS).chain([name])).join(", ").replace('\'', "''");
-        if is_filled {
+        // The advice names all columns that are withheld in the same way, so that one statement makes the table readable.
+        let alike = (0..self.columns.len()).filter(|&it| is_withheld(it) && is_filled(it) == is_filled(column));
+        let accepted = Vec::from_iter(source.list(PARTIAL_COLUMNS).chain(alike.map(|it| &*self.columns[it].name)));
+        let (name, accepted) = (&own.name, accepted.join(", ").replace('\'', "''"));
+        if is_filled(column) {
             return Err(crate::SqlState::NOT_READY.error(format!(
                 "column \"{name}\" of table \"{}\" is being checked for false values that an earlier release may have stored, \
                  which needs the topic's brokers. To accept its rows unchecked, run ALTER TABLE ... SET ({PARTIAL_COLUMNS} = '{accepted}')",

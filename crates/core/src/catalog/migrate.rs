@@ -20,8 +20,9 @@ const STEPS: &[Step] = &[
     (25, declare_debezium_encodings),
     (25, keep_system_columns),
     (31, declare_retention_zone),
-    (31, withhold_doubtful_columns),
-    (32, check_beyond_sample),
+    (31, withhold_unfilled_columns),
+    (32, ask_for_check),
+    (33, withhold_until_checked),
 ];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
@@ -37,44 +38,54 @@ fn declare_debezium_encodings(table: &mut Relation) {
     }
 }
 
-/// Has reads fail of those columns of a Kafka table that earlier releases may have left NULL, or filled with false values.
-fn withhold_doubtful_columns(table: &mut Relation) {
+/// Has reads fail of those columns of a Kafka table that earlier releases may have left NULL.
+fn withhold_unfilled_columns(table: &mut Relation) {
     let Some((source, mut unread)) = table.source.as_ref().and_then(|it| Some((it, it.unread_fields.clone()?))) else {
         return;
     };
-    unread.ask_for_check();
     // Those releases followed no path, and gave a field to only one column.
     let aliases = Vec::from_iter(source.pairs("field_aliases"));
     table.withhold_aliased(&aliases, &aliases, &mut unread);
-    let has_events = source.option("format").is_some_and(|it| it.to_lowercase().starts_with("debezium"));
-    let may_hide_defaults =
-        table.has_option("format", "debezium-json") && !table.has_option("replace_null_with_default", "false");
     for (index, column) in table.columns.iter().enumerate() {
-        let name = &*column.name;
         // Nothing recorded whether such a column came before its field did.
-        let is_unrecorded = table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end);
-        let may_lack_months = column.sql_type == "interval" && source.pairs("time_unit").all(|it| it.0 != name);
-        let may_lack_arrays = column.sql_type.ends_with("[]")
-            && !column.not_null
-            && !table.has_option("replica_identity", "full")
-            && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
-        let may_be_default = may_hide_defaults && !column.not_null;
-        if is_unrecorded {
-            unread.withhold(name, index);
-        } else if has_events && !name.is_empty() && (may_lack_months || may_lack_arrays || may_be_default) {
-            unread.withhold_until_checked(index);
+        if table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end) {
+            unread.withhold(&column.name, index);
         }
     }
     table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
 }
 
-/// Has all of a Kafka table's messages checked for such values. One that skips its rejects stores them anyway.
-fn check_beyond_sample(table: &mut Relation) {
-    if !table.has_option("on_error", "skip")
-        && let Some(unread) = table.source.as_mut().and_then(|it| it.unread_fields.as_mut())
-    {
-        unread.ask_for_check_beyond_sample();
+/// Has a Kafka table's messages checked for false values of Debezium's.
+fn ask_for_check(table: &mut Relation) {
+    if let Some(unread) = table.source.as_mut().and_then(|it| it.unread_fields.as_mut()) {
+        unread.ask_for_check();
     }
+}
+
+/// The same for a table of change events, whole or flattened, whose doubtful columns can't be read meanwhile.
+///
+/// Only releases before format 31 stored such values. But the next two didn't find them all, nor record which tables are older.
+fn withhold_until_checked(table: &mut Relation) {
+    let Some((source, mut unread)) = table.source.as_ref().and_then(|it| Some((it, it.unread_fields.clone()?))) else {
+        return;
+    };
+    let format = source.option("format").unwrap_or_default().to_lowercase();
+    let Some(("debezium" | "upsert", serialization)) = format.split_once('-') else { return };
+    unread.ask_for_check();
+    let may_hide_defaults = serialization == "json" && !table.has_option("replace_null_with_default", "false");
+    for (index, column) in table.columns.iter().enumerate() {
+        let name = &*column.name;
+        let may_lack_months =
+            column.sql_type.starts_with("interval") && source.pairs("time_unit").all(|it| it.0 != name);
+        let may_lack_arrays = column.sql_type.ends_with("[]")
+            && !column.not_null
+            && !table.has_option("replica_identity", "full")
+            && source.list("text_arrays").chain(source.list("integer_arrays")).all(|it| it != name);
+        if !name.is_empty() && (may_lack_months || may_lack_arrays || may_hide_defaults && !column.not_null) {
+            unread.withhold_until_checked(index);
+        }
+    }
+    table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
 }
 
 /// Has a plain view go on seeing the columns that the system's relations had in the first release.

@@ -2,7 +2,7 @@
 //!
 //! > A value that some setting of Debezium's makes false is rejected, until an option declares the safe setting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_sql::Type;
 
@@ -47,6 +47,22 @@ pub struct Producer {
     pub is_attached: bool,
     /// Whether the table has rows from an earlier release that have yet to be checked.
     pub awaits_check: bool,
+}
+
+/// What a topic's remaining messages tell of those that have expired.
+#[derive(Default)]
+pub struct Evidence {
+    /// Whether any has a row, and so could show who writes the topic.
+    has_rows: bool,
+    /// The columns for which a schema shows an array, whatever their types are here.
+    arrays: BTreeSet<usize>,
+}
+
+impl Evidence {
+    pub fn record(&mut self, row: &Object) {
+        self.has_rows = true;
+        self.arrays.extend((0..row.columns().all.len()).filter(|&it| row.field(it).is_some_and(|it| it.is_array)));
+    }
 }
 
 impl Producer {
@@ -98,25 +114,29 @@ impl Producer {
         doubts
     }
 
-    /// The doubts that a message of Debezium's could raise about these `columns`, whatever its settings were then. Messages with a
-    /// registry surely have schemas.
+    /// The doubts that an expired message could have raised about these `columns`, whatever Debezium's settings were then. Messages
+    /// with a registry surely have schemas.
     pub fn possible_doubts(
         &self,
         columns: &[Column],
         has_schemas: bool,
+        may_be_flattened: bool,
         history: &ArrayHistory,
+        evidence: &Evidence,
     ) -> Vec<(Doubt, usize)> {
+        let may_be_debezium = self.is_debezium || history.is_from_debezium || may_be_flattened && !evidence.has_rows;
         let of_column = |(column, Column { ty, declared, is_nullable, .. }): (usize, &Column)| {
             let has_placeholder = declared.has_placeholder || history.with_placeholder.contains(&column);
+            let is_array = ty.element().is_some() || evidence.arrays.contains(&column);
             [
-                (Doubt::NullArray, self.omits_values && ty.element().is_some() && !has_placeholder),
+                (Doubt::NullArray, self.omits_values && is_array && !has_placeholder),
                 (Doubt::Months, ty.element().unwrap_or(*ty) == Type::Interval && declared.interval_unit.is_none()),
-                (Doubt::Default, self.replaces_nulls && *is_nullable && !has_schemas),
+                (Doubt::Default, may_be_debezium && self.replaces_nulls && *is_nullable && !has_schemas),
             ]
             .map(|(doubt, is_possible)| (is_possible && !declared.is_ignored).then_some((doubt, column)))
         };
         let doubts = columns.iter().enumerate().flat_map(of_column).flatten();
-        doubts.filter(|_| self.is_debezium || history.is_from_debezium).collect()
+        doubts.filter(|_| may_be_debezium || may_be_flattened).collect()
     }
 
     fn of_null(&self, row: &Object, column: usize, is_whole: bool, history: &ArrayHistory) -> Option<Doubt> {

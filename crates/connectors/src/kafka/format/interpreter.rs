@@ -10,7 +10,7 @@ use super::binary::{self, Buffer, Schemas, Serialization, UsedSchema};
 use super::columns::Columns;
 use super::connect::{LastSchema, Unwrapped};
 use super::debezium::{Effect, Event, Events, IN_KEY_CHANGE, check_key, has_moved};
-use super::doubts::{Doubt, Producer};
+use super::doubts::{Doubt, Evidence, Producer};
 use super::expectation::{Expectation, Expectations};
 use super::history::History;
 use super::json;
@@ -59,6 +59,7 @@ pub struct Interpreter {
     skips_rejects: bool,
     /// The doubts about columns of such a table for which it has left a reject. One stands for all later rows.
     reported: BTreeSet<(Doubt, usize)>,
+    evidence: Evidence,
     expectations: Expectations,
     /// Whether the last event's headers allow that it is half of a change of key.
     may_be_half: bool,
@@ -108,6 +109,7 @@ impl Interpreter {
         let expectations = Expectations::new(identity, may_lack_rows);
         Ok(Self {
             parser,
+            evidence: Evidence::default(),
             events,
             producer,
             skips_rejects,
@@ -128,14 +130,12 @@ impl Interpreter {
         schemas.flat_map(|(schemas, known)| schemas.take_used(known)).collect()
     }
 
-    pub fn is_from_debezium(&self) -> bool {
-        self.producer.is_debezium || self.events.history.arrays.is_from_debezium
-    }
-
     /// See [`Producer::possible_doubts`].
     pub fn possible_doubts(&self) -> Vec<(Doubt, usize)> {
         let has_schemas = self.parser.schemas.iter().any(Option::is_some);
-        self.producer.possible_doubts(&self.parser.reader.columns.all, has_schemas, &self.events.history.arrays)
+        let Reader { columns, may_be_flattened, .. } = &self.parser.reader;
+        let (history, evidence) = (&self.events.history.arrays, &self.evidence);
+        self.producer.possible_doubts(&columns.all, has_schemas, *may_be_flattened, history, evidence)
     }
 
     pub fn history(&self) -> &History {
@@ -178,6 +178,9 @@ impl Interpreter {
         if let Some(row) = parsed.new_row() {
             findings.unread_fields.clone_from(&row.unread_fields);
             self.producer.record(row, &mut self.events.history.arrays);
+            if self.producer.awaits_check {
+                self.evidence.record(row);
+            }
         }
         let is_new_key =
             message.mark == Mark::NewKey || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
