@@ -20,6 +20,34 @@ A task leaves out deleted rows before it converts the others, so a resumed task 
 | A repeated primary key | An error. | Keeping the last by file name, as for plain files: these names are random. |
 | An empty string as a Delta partition value | The empty string, in a column of strings. | NULL, as the first version had it from the protocol's text. `deltalake` writes `""` for an empty string, and the kernel and Spark read it so. |
 
+## What a folder cannot tell
+
+Two loads were listed as wrong answers. In each, two histories leave the same bytes where `COPY` may look.
+
+**A plain Parquet file that a table has registered.** `add_files` and later deletes write only into the table's own folder, which may be in another bucket. A test compares the file and its folder before and after: nothing has changed.
+So there is no field id, footer or marker to find, and to refuse it is to refuse all Parquet. Nor is the result wrong: the statement names a file and gets that file's rows, and the file may be in two tables that have deleted different ones.
+The reference now states that meaning. Files that were written *for* a table are [still refused](bugs/copy-loaded-dead-files.md).
+
+**A metadata file that its catalog never took.** A writer uploads `00007-<uuid>.metadata.json`, and then has the catalog swap a pointer. Whether it dies just before the swap or just after it, the folder is the same.
+
+| evidence in the folder | what it decides |
+| --- | --- |
+| The name `v7.metadata.json` | It is committed, as its creation is the commit. |
+| Another file with that number | One of them has lost. Refused. |
+| A later file's `metadata-log` | Its predecessors were committed, so a failed commit matters only until the next one. It says nothing of the last file. |
+| `version-hint.text` | It is written after the commit. A later file than it names is now refused. |
+| None of these | Nothing. |
+
+For the last row, these were weighed:
+
+| option | why it lost |
+| --- | --- |
+| Refuse | It is exact, but pyiceberg's and Spark's catalogs leave no hint, so none of their tables would load by path. |
+| Read the last file but one, which is surely committed | Every sound table would lose its last commit. |
+| Distrust a recent file | A failed commit stays the last for as long as nobody writes. |
+
+So that case stays a [known issue](../docs/known-issues.md#wrong-answers), with a test. The notice names the file, to be compared with the catalog's.
+
 ## Build time
 
 Development profile, on 32 cores with a load of 40 to 70.

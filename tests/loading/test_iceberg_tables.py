@@ -21,7 +21,7 @@ from deltalake import write_deltalake
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.types import DoubleType, LongType, StringType
 
-from harness import refused
+from harness import known_issue, refused, shows_bug
 from harness.iceberg import CatalogBucket, duckdb_with_iceberg, local_catalog
 from harness.lake_tables import Loader, by_id
 
@@ -357,6 +357,55 @@ def test_a_folder_is_refused_if_its_table_has_moved_into_a_catalog_that_numbers_
     table.append(pa.table({"id": [2]}))
     with refused("22023", "use the option CATALOG"):
         lake.load("id int", table.location(), ICEBERG)
+
+
+def write_uncommitted(table):
+    """Leaves the files of an append that has not reached the catalog. Returns the committed metadata file."""
+    committed = table.metadata_location
+    table.append(pa.table({"id": [2]}))
+    table.catalog.drop_table("shop.orders")
+    assert table.catalog.register_table("shop.orders", committed).scan().count() == 1
+    return local(committed)
+
+
+@pytest.mark.parametrize(
+    "spell",
+    [lambda name: name, lambda name: name.removesuffix(".metadata.json"), lambda name: f"{int(name[:5])}\n"],
+    ids=["name", "stem", "number"],
+)
+def test_a_folder_is_refused_if_its_last_metadata_file_is_not_the_one_that_its_hint_names(lake, create, spell):
+    table = create(pa.table({"id": [1]}))
+    committed = local(table.metadata_location)
+    committed.with_name("version-hint.text").write_text(spell(committed.name))
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}]
+    write_uncommitted(table)
+    with refused("22023", "use the option CATALOG, or give the path of the metadata file"):
+        lake.load("id int", table.location(), ICEBERG)
+    assert lake.load("id int", committed, ICEBERG) == [{"id": 1}]
+    # Without a catalog, the file's creation is the commit, and the hint comes later.
+    local(table.metadata_location).rename(committed.with_name("v9.metadata.json"))
+    assert len(lake.load("id int", table.location(), ICEBERG)) == 2
+
+
+@known_issue("only its catalog knows that the last metadata file of a folder without a hint is not committed")
+def test_a_folder_without_a_hint_gives_no_uncommitted_rows(lake, create):
+    write_uncommitted(table := create(pa.table({"id": [1]})))
+    rows = lake.load("id int", table.location(), ICEBERG)
+    with shows_bug():
+        assert rows == [{"id": 1}]
+
+
+def test_a_registered_file_has_all_its_rows_and_its_table_has_the_live_ones(lake, create, folder):
+    """The table changes no byte of the file, nor of its folder."""
+    table = create(pa.table({"id": [1]}))
+    (plain := folder / "plain").mkdir()
+    pq.write_table(pa.table({"id": [2, 3]}), file := plain / "rows.parquet")
+    written = file.read_bytes()
+    table.add_files([f"file://{file}"])
+    table.delete("id = 2")
+    assert (list(plain.iterdir()), file.read_bytes()) == ([file], written)
+    assert lake.load("id int", file, "FORMAT parquet") == [{"id": 2}, {"id": 3}]
+    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}, {"id": 3}]
 
 
 def test_what_is_not_supported_or_outside_external_is_refused(lake, create, folder):

@@ -2,7 +2,8 @@
 //!
 //! Each commit writes a metadata file with the next number. Without a catalog, `v7.metadata.json` is committed once it exists. With
 //! one, `00007-<uuid>.metadata.json` is written first and may then lose to another, which only the catalog knows. So the file with
-//! the highest number is taken only if nothing in the folder contradicts it.
+//! the highest number is taken only if nothing in the folder contradicts it: a rival, another table's file, or `version-hint.text`,
+//! which a writer updates after its commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,7 @@ use super::metadata::Metadata;
 use crate::storage::{Storage, url_of};
 
 const SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+const HINT: &str = "version-hint.text";
 
 impl Metadata {
     /// That in the file at this `path`, or the latest of the table in this folder.
@@ -23,7 +25,9 @@ impl Metadata {
         }
         let folder = format!("{path}/metadata");
         let mut versions = BTreeMap::<u64, BTreeSet<String>>::new();
+        let mut has_hint = false;
         for (name, _) in storage.list(&folder)? {
+            has_hint |= name == HINT;
             if let Some(version) = version(&name) {
                 versions.entry(version).or_default().insert(name);
             }
@@ -40,6 +44,12 @@ impl Metadata {
         let latest = last.first().expect("no set is empty");
         if let Some(rival) = last.iter().nth(1) {
             return Err(ambiguous(latest, rival));
+        }
+        if has_hint && !is_committed_by_its_name(latest) {
+            let hint = storage.read(&format!("{folder}/{HINT}"))?;
+            if !is_named_by(String::from_utf8_lossy(&hint).trim(), latest) {
+                return Err(ambiguous(latest, &format!("a {HINT} that names another file")));
+            }
         }
         let metadata = read(&format!("{folder}/{latest}"))?;
         // A table numbers its files anew if it is dropped and created again in its folder, or moves into a catalog.
@@ -58,6 +68,17 @@ impl Metadata {
 
 fn stem(name: &str) -> Option<&str> {
     SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
+}
+
+/// Whether a metadata file is named like `v7.metadata.json`. To create that is to commit, so the hint may lag behind it.
+fn is_committed_by_its_name(name: &str) -> bool {
+    stem(name).and_then(|it| it.strip_prefix('v')).is_some_and(|it| it.parse::<u64>().is_ok())
+}
+
+/// Whether a `hint` stands for the metadata file with this name. Writers put its number there, its name, or its name's stem.
+fn is_named_by(hint: &str, name: &str) -> bool {
+    let hint = hint.rsplit_once('/').map_or(hint, |(_, name)| name);
+    hint.parse().ok() == version(name) || Some(stem(hint).unwrap_or(hint)) == stem(name)
 }
 
 /// The number in a metadata file's name. One that has only a UUID is not committed.
