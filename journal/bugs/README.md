@@ -477,6 +477,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The benchmark took a cluster that never caught up for merely late](bench-excused-a-stuck-cluster.md)
 - [The case of ASCII text was changed as in `C`, though upstream's collation differs there](case-of-ascii-upstream.md)
 - [The catalog could outgrow a smaller worker that was down](catalog-outgrew-a-worker-that-was-down.md)
+- [The catalog's names weren't in the collation `C`](catalog-names-lacked-a-collation.md)
+- [The check after an upgrade left some of Debezium's false values readable](upgrade-check-had-exceptions.md)
 - [The check at an upgrade missed flattened events that only a header marks](upgrade-check-ignored-headers.md)
 - [The check that a key is free depended on the path](delete-dropped-a-key-check.md)
 - [The closing recipe left rows out](closing-recipe.md)
@@ -513,6 +515,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two keys upstream with one form in UTF-8 became one row](two-keys-with-one-form.md)
 - [Two of four workers that lost the store stopped commits for 21 s](half-of-the-workers-stopped-commits.md)
 - [Two races in the tests' harness failed sound tests](tests-that-failed-by-chance.md)
+- [Two sinks with records in different schemas took turns at one table](sinks-took-turns-across-schemas.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
@@ -538,6 +541,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
 - [`COPY` could misread CSV beneath a partition's folder](csv-in-partitions-misread.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
+- [`COPY` loaded an Iceberg metadata file that was later than the folder's hint](copy-ignored-the-version-hint.md)
 - [`COPY` loaded the dead files of Delta Lake and Iceberg tables](copy-loaded-dead-files.md)
 - [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
