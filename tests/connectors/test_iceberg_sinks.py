@@ -356,20 +356,62 @@ def test_files_and_snapshots_do_not_pile_up(lake):
     assert bag(cluster.sql("SELECT * FROM copied")) == lake.rows()
 
 
-def test_rows_that_share_a_key_arrive_all_the_same(lake):
-    cluster = lake.launch()
+@pytest.mark.parametrize("primary_key", ["id", None])
+def test_rows_that_share_a_key_or_are_equal_are_deleted_one_by_one(lake, primary_key):
+    cluster, rng = lake.launch(), random.Random(6)
     cluster.sql(
-        "CREATE TABLE v (id int, n int)", "INSERT INTO v SELECT i, 0 FROM generate_series(1, 50) i", lake.sink()
+        "CREATE TABLE t (k int PRIMARY KEY, n int)",
+        "INSERT INTO t SELECT i, i % 4 FROM generate_series(0, 299) i",
+        "CREATE MATERIALIZED VIEW v AS SELECT nullif(k % 5, 0) AS id, n, ARRAY[n, NULL] AS list FROM t",
+        lake.sink(primary_key=primary_key),
     )
     lake.settle()
-    cluster.sql("INSERT INTO v VALUES (1, 1), (2, 0), (2, 0), (NULL, 1)")
-    lake.settle()
-    cluster.sql("DELETE FROM v WHERE id = 2 OR id IS NULL")
+    for step in range(1, 9):
+        changed, gone = rng.sample(range(300), 12), rng.sample(range(300), 3)
+        cluster.sql(
+            f"UPDATE t SET n = {step} WHERE k = ANY (ARRAY{changed}); DELETE FROM t WHERE k = ANY (ARRAY{gone})"
+        )
+        lake.settle()
     lake.check_all_readers()
     assert lake.full_writes() == 1
-    cluster.sql("DELETE FROM v WHERE id = 1 AND n = 0")
+
+
+def test_a_snapshot_of_all_rows_names_the_files_that_it_replaces(lake):
+    """Otherwise a reader of the table's changes would get each row a second time."""
+    cluster = lake.launch(workers=1)
+    lake.start()
+    cluster.sql("UPDATE t SET n = 1 WHERE id < 10")
+    lake.settle()
+    cluster.sql("DROP SINK s", lake.sink())
+    until(lambda: len(lake.snapshots()) == 3, "the new sink has written all rows")
+    table, (_, before, after) = lake.table(), lake.snapshots()
+
+    def files(snapshot, has):
+        entries = [it.fetch_manifest_entry(table.io, discard_deleted=False) for it in snapshot.manifests(table.io)]
+        return {it.data_file.file_path for it in itertools.chain(*entries) if it.status.name in has}
+
+    assert files(after, ["DELETED"]) == files(before, ["ADDED", "EXISTING"]) and len(files(after, ["DELETED"])) == 3
     lake.check_all_readers()
-    assert lake.full_writes() == 2
+
+
+def test_files_go_whoever_expires_their_snapshots_unless_the_table_forbids_it(lake):
+    cluster = lake.launch(workers=1)
+    lake.start(keep_snapshots=4)
+
+    def commit(count):
+        for _ in range(count):
+            cluster.sql("UPDATE t SET n = n + 1")
+            lake.settle()
+
+    commit(1)
+    lake.table().maintenance.expire_snapshots().by_id(lake.snapshots()[0].snapshot_id).commit()
+    commit(1)
+    until(lambda: lake.stored() == lake.needed(), "only the snapshots' files are left")
+    lake.table().transaction().set_properties({"gc.enabled": "false"}).commit_transaction()
+    files = lake.stored()
+    lake.table().maintenance.expire_snapshots().by_id(lake.snapshots()[0].snapshot_id).commit()
+    commit(5)
+    assert len(lake.snapshots()) == 6 and files < lake.stored()
 
 
 def test_what_others_do_to_the_table_is_undone_or_stops_the_sink(lake):
@@ -467,7 +509,7 @@ def test_options_and_places_are_checked(lake):
         ("42501", "--external", {"location": "s3://warehouse/shop/v/../w"}),
         ("22023", "credentials go in", {"catalog": lake.front.address.replace("//", "//me:hunter2@")}),
         ("22023", "namespace.table", {"table": "v"}),
-        ("22023", "is required", {"primary_key": None}),
+        ("22023", "is required", {"table": None}),
         ("22023", "no column", {"primary_key": "missing"}),
         ("22023", "commit_interval", {"commit_interval": "2 hours"}),
         ("22023", "commit_interval", {"commit_interval": "-1 second"}),

@@ -16,6 +16,9 @@ class Handler(BaseHTTPRequestHandler):
         added = [it["snapshot"] for it in request.get("updates", []) if it["action"] == "add-snapshot"]
 
         def forward():
+            # As in the catalogs that are built on Iceberg 1.5 for Java.
+            if any(len(it["snapshot-ids"]) != 1 for it in request.get("updates", []) if "snapshot-ids" in it):
+                return 400, b'{"error": {"message": "one snapshot id in each update"}}'
             return front.forward(self.path, body)
 
         status, answer = front.on_commit(forward, *added) if added else forward()

@@ -38,7 +38,6 @@ def test_each_type_is_read_by_pyarrow_and_loads_again(cluster, folder):
         connection.execute("SET TimeZone = 'Asia/Tokyo'")
         assert connection.execute(f"COPY typed TO '{folder}/a/b/' (FORMAT parquet)").rowcount == 3
         connection.execute(f"COPY back FROM '{folder}/a/' (FORMAT parquet)")
-    cluster.sql("UPDATE typed SET exact = round(exact, 18)")
     as_text = "SELECT to_json(it)::text FROM {} it ORDER BY 1"
     assert cluster.sql(as_text.format("back")) == cluster.sql(as_text.format("typed"))
     row = min(pq.read_table(folder / "a/b/data.parquet").to_pylist(), key=lambda row: row["code"])
@@ -46,7 +45,7 @@ def test_each_type_is_read_by_pyarrow_and_loads_again(cluster, folder):
         "code": "ab  ",
         "at": datetime.time(23, 59, 59, 999999),
         "price": Decimal("-1.28"),
-        "exact": Decimal("1.5"),
+        "exact": "1.500",
         "bytes": b"\0\xff",
         "instant": datetime.datetime(2026, 1, 31, 8, tzinfo=datetime.UTC),
         "numbers": [1, None],
@@ -56,22 +55,13 @@ def test_each_type_is_read_by_pyarrow_and_loads_again(cluster, folder):
     assert pq.read_table(folder / "a/none.parquet").shape == (0, 22)
 
 
-def test_a_numeric_without_bounds_is_a_decimal_and_loses_no_digit_in_silence(cluster, folder):
-    cluster.sql("CREATE TABLE t (price numeric)", "INSERT INTO t VALUES (0), (0), (2), (NULL)")
-    columns = "avg(price), sum(price), avg(price) * 0 AS zero, array_agg(price ORDER BY price) AS prices"
-    with cluster.connect() as connection:
-        warnings = []
-        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
-        connection.execute(f"COPY t TO '{folder}/t.parquet'")
-        connection.execute(f"COPY (SELECT {columns} FROM t) TO '{folder}/totals.parquet'")
-    assert [warning.partition(";")[0] for warning in warnings] == ['values of "avg" were rounded to 18 decimal places']
-    expected = {"avg": Decimal("0.666666666666666667"), "sum": 2, "zero": 0, "prices": [0, 0, 2, None]}
+def test_a_numeric_loses_no_digit_and_is_a_decimal_if_its_digits_are_known(cluster, folder):
+    values = ["0.000000000000000000001", "1" + "0" * 40, "NaN"]
+    columns = f"sum(price), avg(price), avg(price)::numeric(10, 4) AS cast, ARRAY{values}::numeric[] AS odd"
+    cluster.sql("CREATE TABLE t (price numeric(8, 2))", "INSERT INTO t VALUES (0), (0), (2)")
+    cluster.sql(f"COPY (SELECT {columns} FROM t) TO '{folder}/totals.parquet'")
+    expected = {"sum": Decimal(2), "avg": "0.66666666666666666667", "cast": Decimal("0.6667"), "odd": values}
     assert pq.read_table(folder / "totals.parquet").to_pylist() == [expected]
-    for value in ["NaN", "-Infinity", "1e20"]:
-        cluster.sql("TRUNCATE t", f"INSERT INTO t VALUES ('{value}')")
-        with refused("22003", 'column "price"'):
-            cluster.sql(f"COPY t TO '{folder}/bad.parquet'")
-    assert not (folder / "bad.parquet").exists()
 
 
 def test_the_files_of_one_block_have_one_epoch(cluster, oracle, folder):
@@ -83,7 +73,7 @@ def test_the_files_of_one_block_have_one_epoch(cluster, oracle, folder):
         connection.execute(f"COPY totals TO '{folder}/totals.parquet'")
         [epoch] = connection.execute("SELECT current_epoch()").fetchone()
     rows, [totals] = pq.read_table(folder / "orders.parquet"), pq.read_table(folder / "totals.parquet").to_pylist()
-    assert (totals["count"], totals["sum"]) == (len(rows), pc.sum(rows["price"]).as_py())
+    assert (totals["count"], Decimal(totals["sum"])) == (len(rows), pc.sum(rows["price"]).as_py())
     assert {int(pq.read_metadata(path).metadata[b"seamline.epoch"]) for path in files(folder)} == {epoch}
 
 

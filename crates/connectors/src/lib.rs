@@ -34,7 +34,7 @@ use seamline_core::source::Secret;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
 use seamline_lakehouse::Warehouse;
 
-pub use self::exported::{NUMERIC_DIGITS, Numerics, exported};
+pub use self::exported::exported;
 pub use self::kafka::json;
 use self::options::Options;
 pub use self::options::{Altered, Defined};

@@ -46,6 +46,4 @@ pub use statistics::Statistics;
 pub use value::array::quote as push_array_element;
 pub use value::json::jsonb_of_nested;
 pub use value::zone::Zone;
-pub use value::{
-    Element, Foreign, Interval, Lists, Object, Type, key as comparison_key, numeric_as_decimal, parse_char, print_char,
-};
+pub use value::{Element, Foreign, Interval, Lists, Object, Type, key as comparison_key, parse_char, print_char};

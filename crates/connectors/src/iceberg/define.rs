@@ -35,7 +35,7 @@ pub async fn define(
     options.show("catalog", &address);
     let endpoint = Endpoint { address, warehouse: options.text("warehouse"), login: login(&mut options)? };
     let (name, location) = (options.required("table")?, options.text("location"));
-    options.required(Sink::PRIMARY_KEY)?;
+    options.text(Sink::PRIMARY_KEY);
     let commit_interval = options.text("commit_interval").map_or(Ok(DEFAULT_COMMIT_INTERVAL), |it| interval(&it))?;
     let keep_snapshots = options.text("keep_snapshots").map_or(Ok(DEFAULT_KEEP_SNAPSHOTS), |it| count(&it))?;
     let takes_over = options.takes_over()?;

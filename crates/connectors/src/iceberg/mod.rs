@@ -55,8 +55,8 @@ struct Kept {
     /// A snapshot's id, and a later position than its own at which the relation had the same rows. Without it, a sink whose relation
     /// has rested for longer than changes are retained would write all rows.
     unchanged: Option<(i64, Position)>,
-    /// Whether a sweep has followed the last commit that may have left garbage.
-    is_swept: bool,
+    /// The table's [`Table::expired_count`] at the last sweep, unless an error may have left garbage since.
+    swept: Option<i64>,
     /// When the last round began.
     began: Option<Instant>,
 }
@@ -75,7 +75,7 @@ pub async fn run(job: Job, cluster: Arc<dyn Cluster>, id: RelationId, external: 
         if let Err(error) = contained(work).await {
             job.report(id, Some(&error));
         }
-        kept.is_swept = false;
+        kept.swept = None;
         // A round that fails late may have written many files.
         sleep(kept.began.take().map_or(RETRY_AFTER, |began| began.elapsed().max(RETRY_AFTER))).await;
     }
@@ -157,12 +157,11 @@ impl<'a> Connection<'a> {
     async fn commit(&mut self) -> Result<Arc<Table>> {
         let commit = self.kept.unconfirmed.as_ref().expect("a commit");
         let table = Arc::new(commit.send(&self.catalog, &self.settings.table).await?);
-        self.kept.is_swept &= !commit.expires;
         self.kept.unconfirmed = None;
-        if !self.kept.is_swept {
+        if self.kept.swept != Some(table.expired_count()) {
             let (external, swept) = (self.external.clone(), table.clone());
             match blocking(move |_| sweep(external, &swept)).await {
-                Ok(()) => self.kept.is_swept = true,
+                Ok(()) => self.kept.swept = Some(table.expired_count()),
                 Err(error) => tracing::warn!(table = table.name, "a sink can't delete old files: {}", error.message),
             }
         }

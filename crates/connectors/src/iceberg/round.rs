@@ -1,8 +1,8 @@
 //! One round of a sink: the files that bring its table to a commit.
 //!
 //! The changes since the table's snapshot are netted by whole rows. Rows that remain added are appended. For those that remain
-//! removed, all rows with their keys' hashes are deleted. The table has at least the removed rows, so if no more were deleted, it was
-//! just those. If more were, as when two rows have one key, the round starts over and writes all rows. So the key decides only the cost.
+//! removed, the table's rows with their keys' hashes are looked up. The table has at least the removed rows, so if no more are found,
+//! it is just those. If more are, as when two rows have one key, they are read and compared whole. So the key decides only the cost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::ownership::SINK_ID;
 use super::settings::{Settings, columns, types};
-use crate::exported::{Numerics, exported};
+use crate::exported::exported;
 use crate::kafka::row_keys;
 use crate::ledger::{Entry, Hash, Ledger, hash};
 use crate::sink::{changes_since, input};
@@ -33,7 +33,7 @@ use crate::sink::{changes_since, input};
 /// In a snapshot's summary: the epoch whose rows it has, and the same with its history.
 const EPOCH: &str = "seamline.epoch";
 pub const POSITION: &str = "seamline.position";
-/// A row's place in a ledger is the hash of its key, followed by this many bits of the row's. So a slice has all rows of a key.
+/// A row's place in a ledger is the hash of its key, followed by this many bits of the row's.
 const ROW_BITS: u32 = 63;
 /// The changes can't be applied to the table.
 const NEEDS_ALL_ROWS: SqlState = SqlState::SNAPSHOT_TOO_OLD;
@@ -53,7 +53,7 @@ pub struct Round<'a> {
     /// The relation's columns that are sent.
     columns: Vec<usize>,
     types: Vec<Type>,
-    /// The places of the key among those, ascending.
+    /// The places of the key among those, ascending. Without a `primary_key`, it is the whole row.
     key: Vec<usize>,
     layout: Layout,
 }
@@ -67,6 +67,9 @@ impl<'a> Round<'a> {
         stopped: CancellationToken,
     ) -> Result<Self> {
         let (types, mut key) = (types(sink, snapshot.catalog()), sink.sink_columns(Sink::PRIMARY_KEY)?);
+        if key.is_empty() {
+            key.extend(0..types.len());
+        }
         key.sort_unstable();
         key.dedup();
         let layout = Layout::new(&columns(sink, &types)?, Some(table))?;
@@ -90,11 +93,14 @@ impl<'a> Round<'a> {
                 commit => return commit,
             }
         }
+        let read = Read { relation: self.relation, selection: Selection::default(), columns: self.columns.clone() };
+        let mut batches = stream::select_all(self.wait(self.snapshot.read(read))?);
         tracing::info!(table = self.table.name, "a sink writes all rows: {reason}");
         *cache = KeyCache::default();
         let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
-        let read = Read { relation: self.relation, selection: Selection::default(), columns: self.columns.clone() };
-        let mut batches = stream::select_all(self.wait(self.snapshot.read(read))?);
+        if self.table.current().is_some_and(|it| it.summary.contains_key(SINK_ID)) {
+            draft.supersede().or_else(|error| if needs_all_rows(&error) { Ok(()) } else { Err(error) })?;
+        }
         while let Some(rows) = self.wait(batches.try_next())? {
             draft.append(&self.batch(rows.columns().iter())?)?;
         }
@@ -116,21 +122,32 @@ impl<'a> Round<'a> {
                 if !std::mem::replace(&mut has_changed, true) {
                     draft.inherit()?;
                 }
-                let (mut keys, mut removed) = (HashSet::default(), 0);
-                for (hash, net) in ledger.entries.extract_if(|_, net| net.0 < 0) {
-                    keys.insert((hash >> ROW_BITS) as u64);
-                    removed += net.0.unsigned_abs();
-                }
-                match draft.delete(&keys)? {
-                    Some(deleted) if deleted == removed => {}
-                    Some(_) => return Err(NEEDS_ALL_ROWS.error("several rows have one primary_key")),
-                    None => return Err(NEEDS_ALL_ROWS.error("its deletes take too much memory")),
-                }
+                self.delete_removed(&mut ledger, draft)?;
                 self.append_added(since, &mut ledger, draft)?;
             }
             if !ledger.next_slice() {
                 return Ok(has_changed);
             }
+        }
+    }
+
+    /// Deletes each row of the ledger as many times as it was removed, and takes those out of the ledger.
+    fn delete_removed(&self, ledger: &mut Ledger<Net>, draft: &mut Draft) -> Result<()> {
+        let (mut keys, mut removed) = (HashSet::default(), 0);
+        for (hash, net) in ledger.entries.iter().filter(|(_, net)| net.0 < 0) {
+            keys.insert((hash >> ROW_BITS) as u64);
+            removed += net.0.unsigned_abs();
+        }
+        let mut take = |place: &Hash| {
+            let net = ledger.entries.get_mut(place).filter(|net| net.0 < 0);
+            net.map(|net| net.0 += 1).is_some()
+        };
+        let deleted = draft.delete(&keys, removed, |rows| Ok(self.places(rows)?.iter().map(&mut take).collect()))?;
+        ledger.entries.retain(|_, net| net.0 > 0);
+        match deleted {
+            Some(deleted) if deleted == removed => Ok(()),
+            Some(_) => Err(NEEDS_ALL_ROWS.error("its files lack rows that it has written")),
+            None => Err(NEEDS_ALL_ROWS.error("its deletes take too much memory")),
         }
     }
 
@@ -160,22 +177,24 @@ impl<'a> Round<'a> {
         let Some(mut feed) = self.wait(changes_since(self.snapshot, self.relation, Some(since)))? else {
             return Err(NEEDS_ALL_ROWS.error("the changes since its snapshot are not retained"));
         };
-        let all = Vec::from_iter(0..self.columns.len());
         while let Some(event) = self.wait(feed.try_next())? {
             let ChangeFeedEvent::Changes(_, changes) = event else { continue };
             let rows = self.batch(self.columns.iter().map(|&column| &changes.columns[column]))?;
-            let (keys, whole) = (key_hashes(rows.project(&self.key)?.columns())?, row_keys(rows.columns(), &all)?);
-            let places = keys
-                .iter()
-                .zip(&whole)
-                .map(|(&key, row)| (Hash::from(key) << ROW_BITS) | (hash(row.data()) % (1 << ROW_BITS)));
-            visit(&rows, &Vec::from_iter(places), &changes.weights)?;
+            visit(&rows, &self.places(&rows)?, &changes.weights)?;
         }
         Ok(())
     }
 
+    /// Those of some rows in a ledger.
+    fn places(&self, rows: &RecordBatch) -> Result<Vec<Hash>> {
+        let all = Vec::from_iter(0..self.columns.len());
+        let (keys, whole) = (key_hashes(rows.project(&self.key)?.columns())?, row_keys(rows.columns(), &all)?);
+        let places = keys.iter().zip(&whole);
+        Ok(places.map(|(&key, row)| (Hash::from(key) << ROW_BITS) | (hash(row.data()) % (1 << ROW_BITS))).collect())
+    }
+
     fn batch<'c>(&self, columns: impl Iterator<Item = &'c ArrayRef>) -> Result<RecordBatch> {
-        let columns = columns.zip(&self.types).map(|(values, &ty)| exported(values, ty, &mut Numerics::AsText));
+        let columns = columns.zip(&self.types).map(|(values, &ty)| exported(values, ty));
         self.layout.batch(&columns.collect::<Result<Vec<_>>>()?)
     }
 

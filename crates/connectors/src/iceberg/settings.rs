@@ -11,7 +11,7 @@ use seamline_lakehouse::iceberg::{self, Login};
 use seamline_sql::Type;
 use serde::{Deserialize, Serialize};
 
-use crate::exported::{Numerics, exported};
+use crate::exported::exported;
 use crate::sink::input;
 
 pub const CONNECTOR: &str = "iceberg";
@@ -55,8 +55,6 @@ pub fn types(sink: &Relation, catalog: &Catalog) -> Vec<Type> {
 
 /// Their names, with the types that they are [exported] in.
 pub fn columns(sink: &Relation, types: &[Type]) -> Result<Vec<(String, DataType)>> {
-    let data_type = |ty: Type| {
-        exported(&new_empty_array(&ty.data_type()), ty, &mut Numerics::AsText).map(|it| it.data_type().clone())
-    };
+    let data_type = |ty: Type| exported(&new_empty_array(&ty.data_type()), ty).map(|it| it.data_type().clone());
     sink.columns.iter().zip(types).map(|(column, &ty)| Ok((column.name.clone(), data_type(ty)?))).collect()
 }

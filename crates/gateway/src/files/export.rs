@@ -1,6 +1,5 @@
 //! Rows to Parquet, a row group at a time.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, new_empty_array};
@@ -11,7 +10,7 @@ use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use seamline_connectors::{NUMERIC_DIGITS, Numerics, exported};
+use seamline_connectors::exported;
 use seamline_core::batches::bytes_of;
 use seamline_core::{Epoch, Error, Result, SqlState, memory};
 use seamline_sql::{Field, Type};
@@ -31,15 +30,12 @@ pub struct Encoder {
     schema: SchemaRef,
     types: Vec<Type>,
     row_group_bytes: usize,
-    /// The columns in which a value has been rounded.
-    rounded: BTreeSet<String>,
 }
 
 impl Encoder {
     pub fn new(fields: &[Field], epoch: Option<Epoch>) -> Result<Self> {
         let column = |Field { name, ty }: &Field| {
-            let nothing =
-                exported(&new_empty_array(&ty.data_type()), *ty, &mut Numerics::AsDecimals { is_rounded: &mut false })?;
+            let nothing = exported(&new_empty_array(&ty.data_type()), *ty)?;
             Ok(datatypes::Field::new(name, nothing.data_type().clone(), true))
         };
         let schema = Arc::new(Schema::new(fields.iter().map(column).collect::<Result<Vec<_>>>()?));
@@ -52,14 +48,7 @@ impl Encoder {
         let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
         let row_group_bytes = (memory::limit() / 32).clamp(MIN_ROW_GROUP_BYTES, MAX_ROW_GROUP_BYTES);
         let types = fields.iter().map(|field| field.ty).collect();
-        Ok(Self { writer, schema, types, row_group_bytes, rounded: BTreeSet::new() })
-    }
-
-    /// What to tell the user, if the rows so far have lost digits.
-    pub fn warning(&self) -> Option<String> {
-        let columns = Vec::from_iter(self.rounded.iter().map(|name| format!("\"{name}\""))).join(", ");
-        let (places, advice) = (NUMERIC_DIGITS.1, "cast to numeric(p, s) or to text to keep more");
-        (!columns.is_empty()).then(|| format!("values of {columns} were rounded to {places} decimal places; {advice}"))
+        Ok(Self { writer, schema, types, row_group_bytes })
     }
 
     /// The size of each part but the last, which is no larger. R2 refuses parts of different sizes.
@@ -81,12 +70,7 @@ impl Encoder {
     }
 
     fn write_slice(&mut self, rows: &RecordBatch) -> Result<()> {
-        let columns = rows.columns().iter().zip(&self.types).zip(self.schema.fields()).map(|((values, &ty), field)| {
-            let (name, mut is_rounded) = (field.name(), false);
-            let values = exported(values, ty, &mut Numerics::AsDecimals { is_rounded: &mut is_rounded });
-            self.rounded.extend(is_rounded.then(|| name.clone()));
-            values.map_err(|error| error.state.error(format!("column \"{name}\": {}", error.message)))
-        });
+        let columns = rows.columns().iter().zip(&self.types).map(|(values, &ty)| exported(values, ty));
         let rows = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
         self.writer.write(&rows).map_err(failed)?;
         let bytes = self.writer.in_progress_size();

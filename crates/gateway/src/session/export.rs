@@ -7,27 +7,25 @@ use super::rows::Rows;
 use crate::files::{Encoder, External, NewFile};
 use crate::guard::compute;
 
-type Written = (u64, Option<String>);
-
-/// Returns the number of rows, and any warning about their values. They are those of an `epoch`, unless some are uncommitted.
+/// Returns the number of rows. They are those of an `epoch`, unless some are uncommitted.
 pub async fn export(
     rows: Rows,
     epoch: Option<Epoch>,
     external: &External,
     path: &str,
     interrupt: &Interrupt,
-) -> Result<Written> {
-    let (file, written) = interrupt.guard(write(rows, epoch, external, path)).await?;
+) -> Result<u64> {
+    let (file, count) = interrupt.guard(write(rows, epoch, external, path)).await?;
     tokio::select! {
         biased;
-        published = file.publish() => published.map(|()| written),
+        published = file.publish() => published.map(|()| count),
         cause = interrupt.raised() => {
             Err(SqlState::OUTCOME_UNKNOWN.error(format!("{}; but the file may still appear", cause.message)))
         }
     }
 }
 
-async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: &str) -> Result<(NewFile, Written)> {
+async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: &str) -> Result<(NewFile, u64)> {
     let (mut encoder, mut count) = (Encoder::new(&rows.fields, epoch)?, 0);
     let mut file = NewFile::create(external, path).await?;
     while let Some(batch) = rows.next(usize::MAX).await? {
@@ -38,9 +36,8 @@ async fn write(mut rows: Rows, epoch: Option<Epoch>, external: &External, path: 
             file.append(part).await?;
         }
     }
-    let warning = encoder.warning();
     for part in compute(move || encoder.finish()).await? {
         file.append(part).await?;
     }
-    Ok((file, (count, warning)))
+    Ok((file, count))
 }

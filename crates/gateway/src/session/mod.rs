@@ -354,9 +354,7 @@ impl Session {
                     (is_committed.then(|| snapshot.epoch()), self.read(*rows, snapshot, interrupt).await?);
                 self.transaction().exports += 1;
                 let exporting = out_of_line(|| export::export(rows, epoch, &self.files.external, &path, interrupt));
-                let (count, warning) = exporting.await?;
-                warning.into_iter().for_each(|warning| self.warn(WARNING.error(warning)));
-                return Ok(Response::Done(counted(tag, count)));
+                return Ok(Response::Done(counted(tag, exporting.await?)));
             }
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;

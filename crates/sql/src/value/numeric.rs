@@ -69,14 +69,6 @@ fn leading(value: &IBig, scale: u32) -> (i64, u32) {
     })
 }
 
-/// A stored `numeric` as the integer of a decimal with these bounds, and whether that is exact. `None` if it doesn't fit.
-pub fn numeric_as_decimal(stored: &[u8], precision: u8, scale: u8) -> Option<(i128, bool)> {
-    let value = Numeric::decode(stored);
-    let scaled = value.to_scaled(Type::inferred(precision, scale)).ok()?;
-    let fits = |value: &Numeric| value.scale().is_some_and(|own| own <= scale.into());
-    Some((scaled, fits(&value) || fits(&value.trim_scale())))
-}
-
 impl Numeric {
     pub const SCALE_BYTES: usize = 2;
 

@@ -17,8 +17,6 @@ pub struct Commit {
     request: Value,
     /// The [`state`] of the table that it was made for.
     made_for: (i64, i64),
-    /// Whether it expires any snapshot.
-    pub expires: bool,
 }
 
 /// What a [`Commit`] adds.
@@ -69,10 +67,9 @@ impl Commit {
         }
         updates.push(json!({"action": "add-snapshot", "snapshot": snapshot}));
         updates.push(json!({"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": id}));
-        if !expired.is_empty() {
-            updates.push(json!({"action": "remove-snapshots", "snapshot-ids": expired}));
-        }
-        Self { request: table.request(requirements, updates), made_for: state(table), expires: !expired.is_empty() }
+        // The protocol allows several ids in one update, but catalogs built on older releases of Iceberg's Java library refuse that.
+        updates.extend(expired.iter().map(|id| json!({"action": "remove-snapshots", "snapshot-ids": [id]})));
+        Self { request: table.request(requirements, updates), made_for: state(table) }
     }
 
     /// Whether the table is still as it was when this was made. If not, this may have taken effect, and must be made anew.

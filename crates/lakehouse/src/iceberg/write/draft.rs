@@ -39,6 +39,8 @@ pub struct Draft<'a> {
     size: FileSize,
     /// The data files of the current snapshot, if it builds on that.
     inherited: Option<Vec<Inherited>>,
+    /// All files of the current snapshot, if it replaces that.
+    superseded: Vec<Entry>,
     /// The data file that is being filled, with its keys' hashes.
     open: Option<(Encoder, Vec<u64>)>,
     added: Vec<File>,
@@ -75,15 +77,15 @@ impl<'a> Draft<'a> {
         key: &'a [usize],
         cache: &'a mut KeyCache,
     ) -> Self {
-        let (size, (inherited, open, added, queued, stored)) = (FileSize::of_this_worker(), Default::default());
-        Self { warehouse, table, layout, key, cache, size, inherited, open, added, queued, stored }
+        let (size, (inherited, superseded, open, added, queued, stored)) =
+            (FileSize::of_this_worker(), Default::default());
+        Self { warehouse, table, layout, key, cache, size, inherited, superseded, open, added, queued, stored }
     }
 
     /// Gives a new draft the rows of the current snapshot, which a draft of the same layout must have written.
     pub fn inherit(&mut self) -> Result<()> {
-        let entries = self.table.current().map(|it| manifests::read(&*self.warehouse, it)).transpose()?;
         let (data, deletes): (Vec<_>, Vec<_>) =
-            entries.into_iter().flatten().partition(|it| it.file.deletes_of.is_none());
+            self.current_entries()?.into_iter().partition(|it| it.file.deletes_of.is_none());
         let paths = HashSet::from_iter(data.iter().map(|it| &*it.file.path));
         self.cache.retain(|path| paths.contains(path));
         let mut deletes =
@@ -93,8 +95,22 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Deletes all inherited rows whose keys have these hashes, and returns how many those are. None if that takes too much memory.
-    pub fn delete(&mut self, keys: &HashSet<u64>) -> Result<Option<u64>> {
+    /// Has a new draft name the files of the current snapshot as deleted, for readers of its changes. A draft must have written them.
+    pub fn supersede(&mut self) -> Result<()> {
+        self.superseded = self.current_entries()?;
+        // They may be of other columns.
+        self.superseded.iter_mut().for_each(|entry| entry.file.bounds = Default::default());
+        Ok(())
+    }
+
+    /// Deletes `count` inherited rows, whose keys have these hashes. If more rows have such keys, they are read, and `choose` tells for
+    /// each whether it goes. Returns how many are deleted, or none if that takes too much memory.
+    pub fn delete(
+        &mut self,
+        keys: &HashSet<u64>,
+        count: u64,
+        mut choose: impl FnMut(&RecordBatch) -> Result<Vec<bool>>,
+    ) -> Result<Option<u64>> {
         let mut files = self.inherited.take().unwrap_or_default();
         let (mut matches, max_bytes) = (BTreeMap::new(), memory::limit() / BITMAPS_SHARE);
         let mut bytes: usize = files.iter().flat_map(|it| &it.deleted).map(RoaringBitmap::serialized_size).sum();
@@ -114,14 +130,20 @@ impl<'a> Draft<'a> {
             }
         }
         self.load_deleted(files.iter_mut().enumerate().filter(|it| matches.contains_key(&it.0)).map(|it| it.1))?;
-        let mut count = 0;
-        for (index, found) in matches {
-            let deleted = files[index].deleted.as_mut().expect("just loaded");
-            count += found.difference_len(deleted);
-            *deleted |= found;
+        matches.iter_mut().for_each(|(&index, found)| *found -= files[index].deleted.as_ref().expect("just loaded"));
+        let (is_ambiguous, mut deleted) = (matches.values().map(RoaringBitmap::len).sum::<u64>() > count, 0);
+        // The latest files first, as they are the smallest.
+        for (index, mut found) in matches.into_iter().rev() {
+            if deleted < count && !found.is_empty() {
+                if is_ambiguous {
+                    found = self.chosen(&files[index].data.file, &found, &mut choose)?;
+                }
+                deleted += found.len();
+                *files[index].deleted.as_mut().expect("just loaded") |= found;
+            }
         }
         self.inherited = Some(files);
-        Ok(Some(count))
+        Ok(Some(deleted))
     }
 
     /// Adds the rows of a [batch](Layout::batch).
@@ -147,6 +169,7 @@ impl<'a> Draft<'a> {
     pub fn finish(mut self, summary: BTreeMap<String, String>, expired: &[i64]) -> Result<Commit> {
         let (id, replaces_all, mut entries) = (random_id(), self.inherited.is_none(), Vec::new());
         let removed = |entry: Entry| Entry { status: DELETED, snapshot_id: id, ..entry };
+        entries.extend(self.superseded.drain(..).map(removed));
         let files = self.inherited.take().unwrap_or_default();
         let rewritten = self.size.choose(&Vec::from_iter(files.iter().map(Inherited::fill)));
         for (mut file, is_rewritten) in files.into_iter().zip(rewritten) {
@@ -175,6 +198,10 @@ impl<'a> Draft<'a> {
         self.stored.clear();
         let snapshot = NewSnapshot { id, manifest_list: &manifest_list, entries: &entries, replaces_all, summary };
         Ok(Commit::new(self.table, self.layout, snapshot, expired))
+    }
+
+    fn current_entries(&self) -> Result<Vec<Entry>> {
+        self.table.current().map_or(Ok(Vec::new()), |it| manifests::read(&*self.warehouse, it))
     }
 
     fn hashes_of(&mut self, file: &File) -> Result<Arc<[u64]>> {
@@ -208,13 +235,23 @@ impl<'a> Draft<'a> {
         }
         self.load_deleted([&mut *file].into_iter())?;
         let (deleted, file) = (file.deleted.take().expect("just loaded"), &file.data.file);
-        let (contents, schema, mut next) = (self.warehouse.read(&url_of(&file.path)?)?, &self.layout.arrow, 0);
-        decode(file, contents, schema, 0..schema.fields().len(), |batch| {
-            let rows = next..next + batch.num_rows() as u32;
-            next = rows.end;
-            let is_live = BooleanArray::from(Vec::from_iter(rows.map(|row| !deleted.contains(row))));
-            self.append(&RecordBatch::try_new(schema.clone(), filter_record_batch(&batch, &is_live)?.columns().into())?)
-        })
+        read_rows(&*self.warehouse.clone(), file, self.layout, |row| !deleted.contains(row), |rows| self.append(&rows))
+    }
+
+    /// Those of a file's rows at the positions `among` that `choose` wants.
+    fn chosen(
+        &self,
+        file: &File,
+        among: &RoaringBitmap,
+        choose: &mut impl FnMut(&RecordBatch) -> Result<Vec<bool>>,
+    ) -> Result<RoaringBitmap> {
+        let (mut positions, mut chosen) = (among.iter(), RoaringBitmap::new());
+        let visit = |rows: RecordBatch| {
+            chosen.extend(choose(&rows)?.into_iter().zip(&mut positions).filter_map(|(goes, row)| goes.then_some(row)));
+            Ok(())
+        };
+        read_rows(&*self.warehouse, file, self.layout, |row| among.contains(row), visit)?;
+        Ok(chosen)
     }
 
     fn close_data_file(&mut self) -> Result<()> {
@@ -241,6 +278,24 @@ impl<'a> Draft<'a> {
         self.stored.extend(self.queued.iter().map(|(url, _)| url.clone()));
         self.warehouse.write_all(std::mem::take(&mut self.queued))
     }
+}
+
+/// Visits a data file's rows at the wanted positions, in order, as [batches](Layout::batch).
+fn read_rows(
+    warehouse: &dyn Warehouse,
+    file: &File,
+    layout: &Layout,
+    is_wanted: impl Fn(u32) -> bool,
+    mut visit: impl FnMut(RecordBatch) -> Result<()>,
+) -> Result<()> {
+    let (contents, schema, mut next) = (warehouse.read(&url_of(&file.path)?)?, &layout.arrow, 0);
+    decode(file, contents, schema, 0..schema.fields().len(), |batch| {
+        checkpoint(SLICE_BYTES);
+        let rows = next..next + batch.num_rows() as u32;
+        next = rows.end;
+        let wanted = BooleanArray::from(Vec::from_iter(rows.map(&is_wanted)));
+        visit(RecordBatch::try_new(schema.clone(), filter_record_batch(&batch, &wanted)?.columns().into())?)
+    })
 }
 
 /// What this leaves, a sweep deletes after the next commit.

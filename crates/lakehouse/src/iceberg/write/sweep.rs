@@ -17,6 +17,9 @@ use crate::storage::{Warehouse, read_each, url_of};
 
 /// It blocks, and touches only the files that a [draft](super::Draft) has written for this table, and the table's old metadata files.
 pub fn sweep(warehouse: Arc<dyn Warehouse>, table: &Table) -> Result<()> {
+    if !table.allows_collection() {
+        return Ok(());
+    }
     // By name, as others may spell a folder differently.
     let (mut garbage, mut oldest) = (BTreeMap::new(), i64::MAX);
     for kind in [DATA, METADATA] {

@@ -137,9 +137,23 @@ impl Table {
         self.snapshots.iter().flatten()
     }
 
+    /// How many snapshots it has lost so far, whoever has expired them.
+    pub fn expired_count(&self) -> i64 {
+        self.last_sequence_number - self.snapshots().count() as i64
+    }
+
+    /// Whether its snapshots may expire, and its files be deleted. Its owner forbids that if another table shares the files, as do
+    /// catalogs whose branches each show only their own snapshot.
+    pub(super) fn allows_collection(&self) -> bool {
+        self.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true"))
+    }
+
     /// The snapshots to expire with a commit, so that at least `keep` of those that are `own` stay, and at most a quarter more.
     /// They go in batches, as each batch takes a sweep. One that a tag or another branch names stays too.
     pub fn to_expire(&self, keep: usize, is_own: impl Fn(&TableSnapshot) -> bool) -> Vec<i64> {
+        if !self.allows_collection() {
+            return Vec::new();
+        }
         let named = self.refs.iter().flatten().filter(|(name, _)| *name != "main");
         let named = Vec::from_iter(named.filter_map(|(_, it)| it["snapshot-id"].as_i64()));
         let mut own = Vec::from_iter(self.snapshots().filter(|it| is_own(it) && !named.contains(&it.snapshot_id)));
