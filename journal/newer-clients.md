@@ -35,10 +35,27 @@ A file's types are written before its rows are known, and a `numeric` without bo
 
 | option | |
 | --- | --- |
-| text, as before | exact, but every reader must cast |
 | `double` | takes all values, but sums of money lose their cents above 10¹⁴, in silence |
-| scan twice, to find the scale | twice the time, and an average's scale would vary between two exports of one view |
-| **`decimal(38, 18)`** | exact for money, and one type for all exports. Rounding gives a warning, and what doesn't fit an error |
+| scan twice, to find the scale | twice the time, and an average's scale would vary between two exports of one view. A sink can't know its later rows |
+| `decimal(38, 18)`, with a warning if it rounds | built, and withdrawn. `avg` of 0, 0 and 2 lost two digits, and 10⁻²¹ became 0, with a warning that most drivers don't show. An export no longer loaded back as it was, NaN and 10²⁰ failed one that used to work, and a sink would have differed from its view |
+| `decimal(38, 18)`, with an error if it rounds | an average below 1 has 20 places, so one row decides whether an export works, or stops a sink months later |
+| refuse such a column | scripts that export one would stop, and a table with one would need a view only to be sent |
+| **text, for exports and sinks alike** | exact, never fails, and one rule. `avg(x)::numeric(20, 6)` gives a decimal, rounded as its author chose |
+
+The price is that `avg(x)`, `round(avg(x), 2)` and `coalesce(sum(x), 0)` are strings unless they are cast. `sum` of a `bigint` or a `numeric(p, s)` is a decimal.
+
+## A second trial
+
+By a tester who had not written the change.
+
+| tried | result |
+| --- | --- |
+| pg_dump 18 of schemas with quoted names, serials, a Kafka source, a retention, a function, recursive views, `QUALIFY`, indexes, rights, comments and three sinks; restored with psql 18 | the copy's dump is the same, but for the sinks, which it warns of |
+| `pg_dump --table`, and `-Fc` with `pg_restore` | [failed](bugs/pg-dump-of-one-table.md); fixed |
+| 35 of psql 18's commands, `\bind`, `\parse`, pipelines, and Ctrl-C with protocol 3.2 asked for | only `\sf` fails where PostgreSQL answers |
+| cancelling a sleep, a backfill and a bulk insert, for all 16 pairs of four workers, of which one had joined and one restarted | each ended within 30 ms, and left nothing |
+| PgBouncer in both modes: settings, roles, temporary tables, held cursors, failed blocks, pg_dump | session mode resets all; transaction mode shares them, as it is meant to |
+| 23 more steps of Sequelize and TypeORM, against PostgreSQL | Sequelize's `findOrCreate`, `lock`, `sync({alter: true})`, writes in a serializable block and `bulkCreate` with duplicates are refused |
 
 ## Left open
 
@@ -47,6 +64,7 @@ A file's types are written before its rows are known, and a `numeric` without bo
 - `tableoid` outside `pg_dump`, and most columns of `pg_settings`, which psql's rarer commands need.
 - Of the catalog's names, only `attname` has the type `name`.
 - A cancel request isn't passed to a worker that is cut off or left out.
+- `pg_dump` with rows, `pg_dumpall` and psql's `\sf`.
 - Exports in many files, with `PARTITION_BY`, were not begun.
 
 ## What was run

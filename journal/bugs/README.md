@@ -316,6 +316,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After tables were swapped back, the older Flight token won](token-after-a-swap-back.md)
 - [After views were shed, epochs grew to 2.5 s](shedding-inflated-quotas.md)
 - [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
+- [An Iceberg sink ignored others' rules for its table's files](iceberg-sink-upkeep.md)
+- [An Iceberg sink wrote all rows to delete one of two with the same key](iceberg-sink-rewrote-for-a-shared-key.md)
+- [An Iceberg sink's first expiry would stop it on older Java catalogs](iceberg-sink-expiry-refused.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An alias with a path gave NULL](kafka-alias-with-a-path.md)
@@ -567,6 +570,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`rebuild-log` took a copy for the original, and refused stores that it could have mended](store-behind-its-log.md)
 - [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
 - [`seamline up` failed beneath a folder that it may not list](parent-that-cannot-be-listed.md)
+- [`pg_dump --table` and `pg_dump -Fc` failed](pg-dump-of-one-table.md)
 - [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)

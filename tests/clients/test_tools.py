@@ -64,7 +64,7 @@ def test_psql_describes_everything(urls, program):
         assert "pg_default|" in run(program("psql"), "-XA", urls[0], "-c", command), command
 
 
-def test_the_newest_pg_dump_copies_the_definitions(launch):
+def test_the_newest_pg_dump_copies_the_definitions(launch, tmp_path):
     original, copy = launch(workers=1), launch(workers=1)
     original.sql(SCHEMA, "CREATE SCHEMA s; CREATE TABLE s.t (n serial PRIMARY KEY); COMMENT ON TABLE s.t IS 'numbers'")
     original.sql("CREATE FUNCTION twice(n int) RETURNS int RETURN 2 * n", "GRANT SELECT ON items TO PUBLIC")
@@ -75,6 +75,11 @@ def test_the_newest_pg_dump_copies_the_definitions(launch):
 
     assert statements(copy) == statements(original)
     assert copy.sql("INSERT INTO items VALUES ('east', 1)", "SELECT twice(count::int) FROM totals") == [(2,)]
+    # One table, by way of an archive.
+    copy.sql("DROP TABLE s.t")
+    run(newest("pg_dump"), "--schema-only", "--table=s.t", "-Fc", "-f", tmp_path / "t.dump", original.workers[0].sql)
+    run(newest("pg_restore"), "-d", copy.workers[0].sql, tmp_path / "t.dump")
+    assert statements(copy) == statements(original)
 
 
 @pytest.mark.parametrize("orm", ["sequelize", "typeorm"])
@@ -105,6 +110,7 @@ def test_information_schema_and_the_catalog_agree_with_postgres(urls):
         "SELECT format('\"%s\".\"%s\"', udt_schema, udt_name)::regtype FROM information_schema.columns WHERE table_name = 'items'",
         "SELECT table_name, column_name FROM information_schema.constraint_column_usage WHERE table_schema = 'public'",
         "SELECT pg_partition_ancestors('items')",
+        "SELECT 1 OPERATOR(pg_catalog.=) ANY (ARRAY[1, 2]), 1 OPERATOR(<) ALL (SELECT id FROM items)",
         "SELECT name, installed_version FROM pg_available_extensions WHERE name = 'none'",
     ]
     with psycopg.connect(urls[0]) as ours, psycopg.connect(urls[1]) as theirs:

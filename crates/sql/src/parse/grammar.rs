@@ -243,10 +243,11 @@ impl Adapter {
                     self.tokens.insert(at, TokenWithSpan::new(EXPRESSION_MARK.clone(), self.tokens[at].span));
                 }
                 _ if self.move_exclusion().is_some() => {}
-                // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does.
+                // It would bind `OPERATOR(pg_catalog.~)` as `LIKE` does. Before `ANY`, it reads only the bare symbol.
                 _ if let Some((length, symbol)) = self.operator_so_far() => {
                     self.tokens.truncate(count - length);
-                    token = CustomBinaryOperator(symbol);
+                    let is_quantified = matches!(keyword(next), ANY | ALL | SOME);
+                    token = if is_quantified { symbol } else { CustomBinaryOperator(symbol.to_string()) };
                 }
                 _ => {}
             },
@@ -288,7 +289,7 @@ impl Adapter {
     }
 
     /// If the last tokens are `OPERATOR(` and a symbol of `pg_catalog`: how many they are, and the symbol.
-    fn operator_so_far(&self) -> Option<(usize, String)> {
+    fn operator_so_far(&self) -> Option<(usize, Token)> {
         let (length, symbol) = match self.last() {
             [word, Token::LParen, Token::Word(schema), Token::Period, symbol]
                 if keyword(word) == OPERATOR && schema.value.eq_ignore_ascii_case("pg_catalog") =>
@@ -298,7 +299,7 @@ impl Adapter {
             [.., word, Token::LParen, symbol] if keyword(word) == OPERATOR => (3, symbol),
             _ => return None,
         };
-        (!ends_operand([&Token::EOF, symbol])).then(|| (length, symbol.to_string()))
+        (!ends_operand([&Token::EOF, symbol])).then(|| (length, symbol.clone()))
     }
 
     /// If the last tokens are a frame's `EXCLUDE`, which it can't read: makes that the last item of the window's `ORDER BY`, as

@@ -170,6 +170,7 @@ CREATE TABLE pg_catalog.pg_operator (
 );
 CREATE TABLE pg_catalog.pg_opfamily (oid oid, opfmethod oid, opfname text, opfnamespace oid, opfowner oid);
 CREATE TABLE pg_catalog.pg_seclabels (objoid oid, classoid oid, objsubid int, provider text, label text);
+CREATE TABLE pg_catalog.pg_shseclabel (objoid oid, classoid oid, provider text, label text);
 CREATE TABLE pg_catalog.pg_subscription (
     oid oid, subdbid oid, subname text, subowner oid, subconninfo text, subslotname text, subsynccommit text,
     subpublications text[], subbinary bool, substream bool, subtwophasestate text, subdisableonerr bool,
