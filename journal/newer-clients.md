@@ -57,6 +57,8 @@ By a tester who had not written the change.
 | PgBouncer in both modes: settings, roles, temporary tables, held cursors, failed blocks, pg_dump | session mode resets all; transaction mode shares them, as it is meant to |
 | 23 more steps of Sequelize and TypeORM, against PostgreSQL | Sequelize's `findOrCreate`, `lock`, `sync({alter: true})`, writes in a serializable block and `bulkCreate` with duplicates are refused |
 
+The test of TypeORM failed in about half of its runs. It compared the order of an index's columns, which TypeORM asks for without an `ORDER BY`. It now sorts them, and passed 20 of 20 runs.
+
 ## Left open
 
 - `RETURNING` with `ON CONFLICT`, which both ORMs' `upsert` sends by default.

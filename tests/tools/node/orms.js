@@ -62,6 +62,8 @@ async function typeorm() {
   for (const table of ["items", "Notes"]) {
     await show(`table ${table}`, async () => {
       const { columns, indices, checks, uniques, foreignKeys } = await runner.getTable(table);
+      // TypeORM asks for an index's columns without an ORDER BY.
+      indices.forEach((index) => index.columnNames.sort());
       return [columns, indices, checks, uniques, foreignKeys].map(sorted);
     });
   }
