@@ -169,6 +169,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [A recursive view that was refused more levels said for ever that it was getting them](recursion-refused-its-levels.md)
+- [A recursive view whose rows doubled without a join of many to many gave a wrong count, or took a worker down](recursion-weights-wrapped.md)
+- [A recursive view's subscribers were ended by its replacement, or by a jump in its depth](recursion-replaced-without-its-levels.md)
 - [A registry's reused id had messages read by the wrong schema](registry-reused-an-id.md)
 - [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
 - [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)

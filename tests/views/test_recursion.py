@@ -2,6 +2,8 @@
 
 import os
 import signal
+from contextlib import closing
+from itertools import islice
 from random import Random
 
 import pytest
@@ -170,6 +172,25 @@ def test_a_view_that_deepens_slowly_is_built_again_before_it_lacks_levels(cluste
         assert connection.execute("SELECT count(*) FROM v").fetchall() == [(22,)]
 
 
+def test_a_subscriber_goes_on_through_a_jump_in_depth_and_a_replacement(cluster):
+    cluster.sql(*TABLES, f"CREATE MATERIALIZED VIEW v AS {CHAIN.format('UNION ALL')}")
+    with cluster.connect() as connection, closing(connection.cursor().stream("SUBSCRIBE v")) as stream:
+        changes = ((weight, n) for _, weight, n in stream if weight)
+        assert next(changes) == (1, 0)
+        link(cluster, 0, 19)
+        assert sorted(islice(changes, 20)) == [(1, n) for n in range(1, 21)]
+        cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS {CHAIN.format('UNION ALL')} WHERE n <> 18")
+        assert next(changes) == (-1, 18)
+
+
+def test_a_replacement_starts_with_the_levels_of_its_view(cluster):
+    cluster.sql(*TABLES)
+    link(cluster, 0, 19)
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {CHAIN.format('UNION ALL')}", "DELETE FROM edges")
+    cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS {CHAIN.format('UNION')}")
+    assert "more than 32 levels" in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v"))
+
+
 def test_a_view_that_does_not_converge_fails_alone_and_only_while_its_cycle_lasts(cluster):
     cluster.sql(*TABLES, "INSERT INTO edges VALUES (0, 0, 1), (1, 1, 2), (2, 2, 1)")
     cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM edges")
@@ -202,6 +223,45 @@ def test_a_view_whose_levels_keep_multiplying_is_given_up_before_it_fills_the_st
         cluster.sql(f"CREATE MATERIALIZED VIEW w AS {paths}")
     cluster.sql("DELETE FROM edges WHERE a >= b", "REFRESH MATERIALIZED VIEW v")
     assert cluster.value("SELECT * FROM v") == 8
+
+
+def test_a_view_that_is_refused_more_levels_says_why_and_tries_again_when_refreshed(launch):
+    cluster = launch(workers=1, memory="256MiB")
+    paths = """WITH RECURSIVE r AS (SELECT 0 AS n, repeat('-', 400) AS path UNION ALL
+        SELECT b, path || b FROM r JOIN edges ON a = n) SELECT count(*) FROM r"""
+    # The paths are as many as Fibonacci's numbers: few in 16 levels, and millions in 32.
+    cluster.sql(*TABLES, "INSERT INTO edges VALUES (0, 0, 1), (1, 1, 0), (2, 1, 1)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {paths}")
+    with refused("53000", "needs more levels, and is refused them: its recursive query may never end"):
+        cluster.sql("SELECT * FROM v")
+    assert cluster.sql("DELETE FROM edges", "SELECT * FROM v") == [(1,)]
+    link(cluster, 0, 19)
+    assert cluster.sql("REFRESH MATERIALIZED VIEW v", "SELECT * FROM v") == [(21,)]
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "SELECT unnest(ARRAY[n, n]) FROM r WHERE n IS NOT NULL",
+        "(WITH x AS (SELECT n FROM r) SELECT n FROM x UNION ALL SELECT n FROM x)",
+        "(WITH x AS (SELECT id FROM r JOIN nodes ON id = n) SELECT id FROM x UNION ALL SELECT id FROM x)",
+    ],
+    ids=["unnest", "union", "union of a join"],
+)
+def test_rows_that_double_without_a_join_of_many_to_many_are_too_many_to_count(launch, step):
+    cluster = launch(workers=1)
+    cluster.sql(*TABLES, "INSERT INTO nodes (id) VALUES (1)")
+    walk = f"SELECT id AS n FROM nodes UNION ALL {step}"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS WITH RECURSIVE r AS ({walk}) SELECT count(*) FROM r")
+    with refused("22003", "a level of the view's recursion has more than"):
+        cluster.sql("SELECT * FROM v")
+    assert cluster.sql("DELETE FROM nodes", "SELECT * FROM v") == [(0,)]
+
+
+def test_recursions_that_start_from_each_other_add_their_levels_and_do_not_multiply_them(oracle):
+    oracle.run(*TABLES, "INSERT INTO nodes (id) VALUES (1), (2)")
+    walks = [f"r{i + 1} AS (SELECT n FROM r{i} UNION ALL SELECT n + 1 FROM r{i + 1} WHERE n < 4)" for i in range(5)]
+    oracle.same_as_read_and_view(f"WITH RECURSIVE r0 AS (SELECT id AS n FROM nodes), {', '.join(walks)} SELECT * FROM r5")
 
 
 def test_a_row_that_fails_in_a_step_fails_the_view_until_it_is_gone(oracle):

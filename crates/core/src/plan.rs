@@ -285,6 +285,12 @@ impl Plan {
         matches!(self, Self::Recursion(it) if it.can_deepen()) || self.inputs().into_iter().any(Self::can_deepen)
     }
 
+    /// The most levels that any of its recursions has, or 0.
+    pub fn most_levels(&self) -> u32 {
+        let own = if let Self::Recursion(recursion) = self { recursion.levels } else { 0 };
+        self.inputs().into_iter().map(Self::most_levels).fold(own, u32::max)
+    }
+
     /// Doubles the levels of its recursions.
     pub(crate) fn deepen(&mut self) {
         if let Self::Recursion(recursion) = self {

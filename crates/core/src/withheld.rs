@@ -10,7 +10,7 @@ use crate::rights::{Need, Rights};
 use crate::{Catalog, Error, RelationId, SqlState};
 
 /// What each SQLSTATE says of a row, in words that quote nothing.
-const CONDITIONS: [(&str, &str); 14] = [
+const CONDITIONS: [(&str, &str); 15] = [
     ("0A000", "unsupported value"),
     ("21000", "more than one row returned by a subquery"),
     ("22001", "value too long"),
@@ -24,7 +24,8 @@ const CONDITIONS: [(&str, &str); 14] = [
     ("2201E", "invalid argument for a logarithm"),
     ("2201F", "invalid argument for a power or square root"),
     ("22P02", "invalid input syntax"),
-    ("54000", "value too large"),
+    ("54000", "value too large or recursion too deep"),
+    ("55S02", "too few levels for a recursion"),
 ];
 
 fn condition(state: SqlState) -> &'static str {

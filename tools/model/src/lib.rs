@@ -6,7 +6,7 @@ mod planner;
 mod text;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -14,7 +14,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::expr::{Compiler, Expr, Function};
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Pick, Plan, RangeJoin, Ranking, Recursion, SortKey};
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub use text::{texts_of, with_long_keys};
 pub type Value = Option<i64>;
 /// A value for each column.
 pub type Row = Vec<Value>;
+
+/// The id under which a recursion's step is given the level before.
+const WORK_TABLE: RelationId = RelationId(u32::MAX / 2);
 
 /// The only functions that its plans call.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -199,7 +202,8 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.extend((evaluate(predicate, &row)? == Some(1)).then_some(row));
             }
         }
-        Plan::Recursion(_) | Plan::WorkTable(_) => unreachable!("recursive views are compared with PostgreSQL"),
+        Plan::WorkTable(columns) => rows.extend(rows_in(WORK_TABLE)?.iter().map(|row| pick(row, columns))),
+        Plan::Recursion(recursion) => rows = recurse(recursion, rows_in)?,
         Plan::Unnest { .. } => unreachable!("the model's values are integers, and never lists"),
         Plan::Project(plan, exprs) => {
             for row in input(plan)? {
@@ -269,6 +273,20 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
         }
     }
     Ok(rows)
+}
+
+/// All levels of a recursion, or the error of one that has too few.
+fn recurse(recursion: &Recursion, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) -> Result<Vec<Row>> {
+    let (mut rows, mut seen, mut level) = (Vec::new(), BTreeSet::new(), recompute(&recursion.base, rows_in)?);
+    for _ in 0..=recursion.levels {
+        level.retain(|row| recursion.distinct_by.is_none() || seen.insert(row.clone()));
+        if level.is_empty() {
+            return Ok(rows);
+        }
+        rows.extend_from_slice(&level);
+        level = recompute(&recursion.step, &|id| if id == WORK_TABLE { Ok(level.clone()) } else { rows_in(id) })?;
+    }
+    Err(SqlState::TOO_FEW_LEVELS.error("the recursion has too few levels"))
 }
 
 /// What one left row gives, with the right rows of this width that may match it.

@@ -3,7 +3,9 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, Best, JoinKind, JoinStrategy, Operand, Pick, Plan, RangeJoin, Ranking, SortKey};
+use seamline_core::plan::{
+    Aggregate, Best, JoinKind, JoinStrategy, Operand, Pick, Plan, RangeJoin, Ranking, Recursion, SortKey,
+};
 
 use crate::{Choice, Frame, Op, Unit};
 
@@ -34,9 +36,11 @@ pub enum Shape {
     OrderedSet,
     /// A [`Self::Frame`] beside a function that reads distant rows, such as a running maximum.
     Distant,
+    /// A walk along a relation, with `UNION` or `UNION ALL`. It has so few levels that it often lacks some.
+    Recursion,
 }
 
-/// All kinds of operators, the stateless three first.
+/// All kinds of operators but [`Shape::Recursion`], the stateless three first.
 pub const SHAPES: [Shape; 13] = [
     Shape::Filter,
     Shape::Project,
@@ -95,6 +99,32 @@ impl Planner<'_> {
         self.three_columns(Plan::Aggregate { input, keys, aggregates, has_small_groups })
     }
 
+    /// Its step moves a row's first column along an edge.
+    fn recursion(&mut self, base: Plan) -> Recursion {
+        let (is_distinct, mut edges) = (self.rng.random(), self.plan(0));
+        let (mut base, mut strategy) = (Plan::Filter(Box::new(base), Op::Less.of(&[1, 2])), JoinStrategy::ManyToMany);
+        if is_distinct {
+            // Sparse edges make for long walks, and their cycles stay.
+            edges = Plan::Filter(Box::new(edges), Op::Less.of(&self.columns(2..=2, 3)));
+        } else {
+            let aggregates = vec![Aggregate::Min(1), Aggregate::CountRows];
+            let input = Box::new(Plan::Filter(Box::new(edges), Op::Less.of(&[0, 1])));
+            edges = Plan::Aggregate { input, keys: vec![0], aggregates, has_small_groups: false };
+            strategy = *[strategy, JoinStrategy::ToOne].choose(self.rng).unwrap();
+        }
+        let (left, right) = (Box::new(Plan::WorkTable(vec![0, 1, 2])), Box::new(edges));
+        let join = Plan::Join { left, right, kind: JoinKind::Inner, on: vec![(0, 0)], condition: None, strategy };
+        let mut step = Plan::Project(Box::new(join), [4, 1, 2].map(Expr::Column).into());
+        if self.rng.random_bool(0.3) {
+            let below = Plan::Filter(Box::new(Plan::WorkTable(vec![0, 1, 2])), Op::Less.of(&[1, 2]));
+            let raised = vec![Expr::Column(0), Op::Offset(3).of(&[1]), Expr::Column(2)];
+            step = Plan::Union(vec![step, Plan::Project(Box::new(below), raised)]);
+            base = Plan::Filter(Box::new(base), Op::Less.of(&[0, 2]));
+        }
+        let distinct_by = is_distinct.then(|| (0..3).map(Expr::Column).collect());
+        Recursion { base, step, distinct_by, levels: self.rng.random_range(2..8) }
+    }
+
     fn above(&mut self, input: Box<Plan>, shape: Shape, depth: u32) -> Plan {
         let plan = match shape {
             Shape::Filter => Plan::Filter(input, Op::Less.of(&self.columns(2..=2, 3))),
@@ -137,6 +167,7 @@ impl Planner<'_> {
                     _ => Plan::Join { left, right, kind, on, condition, strategy },
                 }
             }
+            Shape::Recursion => Plan::Recursion(Box::new(self.recursion(*input))),
             Shape::RangeJoin => {
                 let kind = *[JoinKind::Inner, JoinKind::Left, JoinKind::Mark].choose(self.rng).unwrap();
                 let on = self.columns(0..=1, 3).into_iter().zip(self.columns(1..=1, 3)).collect();

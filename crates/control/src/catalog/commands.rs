@@ -298,8 +298,10 @@ pub(crate) fn outdate_subscribers(catalog: &Catalog, swaps: &[Definition], last:
 }
 
 /// Queues a failed view again, with the failed views that it is built on. Those that failed with them follow by themselves.
+/// A ready view that has been refused more levels tries for them again.
 fn refresh(catalog: &Catalog, id: RelationId) -> Vec<Definition> {
     let (mut needed, mut definitions) = (BTreeSet::from([id]), Vec::new());
+    needed.extend(catalog.refused_levels(id).map(|(shadow, _)| shadow));
     for (id, view) in catalog
         .in_dependency_order()
         .into_iter()

@@ -317,6 +317,13 @@ impl Catalog {
         self.with_shadows().filter_map(|(id, relation)| Some((id, relation, relation.shadow()?)))
     }
 
+    /// The failed shadow that keeps a recursive `view` from getting more levels, if any, and why it has failed.
+    pub fn refused_levels(&self, view: RelationId) -> Option<(RelationId, &str)> {
+        self.get(view)?.view().filter(|it| it.plan.can_deepen())?;
+        let (id, shadow, _) = self.shadows().find(|(.., shadow)| shadow.of == view)?;
+        Some((id, shadow.failure()?))
+    }
+
     /// The views whose catching up has stopped, as they wait for their shadows.
     pub fn superseded(&self) -> impl Iterator<Item = RelationId> {
         let hopeful = self.views().filter(|(_, view)| view.supersedes() && !matches!(view.state, ViewState::Failed(_)));

@@ -225,6 +225,14 @@ impl View {
         self.with_changed_plan(key, Plan::deepen)
     }
 
+    /// Gives the recursions of a new view as many levels as the `old` one that it replaces has come to need. With fewer, it would
+    /// be unreadable for a while after it had taken that one's place.
+    pub fn inherit_levels(&mut self, old: &Self) {
+        while self.plan.can_deepen() && self.plan.most_levels() < old.plan.most_levels() {
+            Arc::make_mut(&mut self.plan).deepen();
+        }
+    }
+
     fn with_changed_plan(&self, key: Vec<usize>, change: fn(&mut Plan)) -> Self {
         let view = self.clone().without_physical_plan();
         let mut view = Self { inherited_key: Some(key), index_candidates: Vec::new(), seeds: Vec::new(), ..view };

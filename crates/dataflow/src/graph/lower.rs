@@ -316,7 +316,7 @@ impl Lowering<'_> {
             }
             Plan::Join { .. } => self.join(plan),
             Plan::RangeJoin(join) => self.range_join(plan, join),
-            Plan::Recursion(recursion) => self.recursion(recursion),
+            Plan::Recursion(recursion) => self.recursion(plan, recursion),
             Plan::WorkTable(columns) => self.work_table().select(columns),
             Plan::TopN { input: below, keys, order, ranking, limit, has_many_rows } => {
                 let (mut input, top) = (self.lower(below), Top { keys, order, ranking: *ranking, limit: *limit });

@@ -71,6 +71,17 @@ impl Lowering<'_> {
         let limit = i64::MAX as u64 / growth(self.plan, join, DOWNSTREAM_GROWTH).max(1);
         self.feed(&totals.then(Transform::FailAbove(limit)), errors_of(self.view));
     }
+
+    /// Adds the flows that raise the error for the `rows` of one of the `levels` of a `recursion` whose step has an unnest or a
+    /// union. Those multiply by a bounded factor, so the first level that is over the limit hasn't wrapped, and needs no bound.
+    pub(super) fn check_overflow_of_level(&mut self, recursion: &Plan, levels: u32, rows: &Stream) {
+        let size = self.totals(&rows.clone().select(&[]), &[], &[], Vec::new());
+        let size = vec![self.whole(size)];
+        let size = self.reduce(size, vec![(0, Reading::Weight)]);
+        let above = growth(self.plan, recursion, DOWNSTREAM_GROWTH).saturating_mul(levels.into());
+        let limit = i64::MAX as u64 / above.max(UNNEST_GROWTH);
+        self.feed(&size.then(Transform::FailAbove(limit)), errors_of(self.view));
+    }
 }
 
 /// The greatest factor by which the rows of `join` are multiplied within `plan` before their weights are added up, given

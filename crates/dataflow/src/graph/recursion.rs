@@ -22,11 +22,28 @@ use seamline_store::{ArrangementId, Layout};
 use super::index_candidate::Input;
 use super::lower::{Lowering, Purpose, Stream, Unrolling};
 use super::{ERRORS, Graph, errors_of};
-use crate::operator::Reading;
+use crate::operator::{Operator, Reading};
 use crate::output::{Sink, Transform};
 
 fn is_alarm(sink: &Sink) -> bool {
     matches!(sink.transforms.last(), Some(Transform::TooDeep(_)))
+}
+
+/// Whether a step makes several rows from one of its work table by an unnest or a union, which no join's check for overflow sees.
+fn multiplies(step: &Plan) -> bool {
+    step.reads_work_table()
+        && (matches!(step, Plan::Unnest { .. } | Plan::Union(_)) || step.inputs().into_iter().any(multiplies))
+}
+
+/// Whether rows of the work table can pass through a step without being stored.
+fn is_stateless(step: &Plan) -> bool {
+    match step {
+        Plan::WorkTable(_) => true,
+        Plan::Filter(..) | Plan::Project(..) | Plan::Unnest { .. } | Plan::Union(_) => {
+            step.inputs().into_iter().any(is_stateless)
+        }
+        _ => false,
+    }
 }
 
 impl Graph {
@@ -44,7 +61,7 @@ impl Graph {
 }
 
 impl Lowering<'_> {
-    pub(super) fn recursion(&mut self, recursion: &Recursion) -> Stream {
+    pub(super) fn recursion(&mut self, plan: &Plan, recursion: &Recursion) -> Stream {
         let Recursion { base, step, distinct_by, levels: count } = recursion;
         // It may lie in the step of another, of whose work table it reads nothing.
         let (outer, outer_parts) = (self.unrolling.take(), self.forget_level());
@@ -52,6 +69,14 @@ impl Lowering<'_> {
         let too_deep = loop {
             if let Some(keys) = distinct_by {
                 rows = self.first_derived(rows, keys, &mut derived);
+            } else {
+                // Unless these are stored, each later level has all their branches again, and an unnest's rows are never added up.
+                if is_stateless(step) && (rows.branches.len() > 1 || multiplies(step)) {
+                    rows = self.stored(&rows);
+                }
+                if multiplies(step) {
+                    self.check_overflow_of_level(plan, *count, &rows);
+                }
             }
             let alarm = rows.clone().select(&[]).then(Transform::TooDeep(*count));
             if levels.len() == *count as usize {
@@ -86,6 +111,12 @@ impl Lowering<'_> {
             unrolling.inputs.push((purpose, input.clone()));
         }
         input
+    }
+
+    /// The same rows, read back from an arrangement that has added them up.
+    fn stored(&mut self, rows: &Stream) -> Stream {
+        let id = self.arrange(rows, Layout::new(rows.types.clone(), &Vec::from_iter(0..rows.types.len()), &[]));
+        self.flow(Operator::Pass(Vec::new()), vec![id], rows.types.clone(), None)
     }
 
     /// Takes out the lowered parts that depend on the work table, as they mean other rows at each level.

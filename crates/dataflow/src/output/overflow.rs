@@ -28,12 +28,20 @@ pub(super) fn pair_count(rows: &Changes) -> Changes {
 }
 
 /// A row of a view's errors for each row of a join's bound and size, unless the size is exact and within `limit`.
+/// A recursion's level has a size alone.
 pub(super) fn fail_above(totals: &Changes, limit: u64) -> Changes {
-    let bounds = totals.columns[0].as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default);
-    let sizes = totals.columns[1].as_primitive::<Int64Type>().values();
+    let (bounds, sizes, subject) = match &totals.columns[..] {
+        [sizes] => (vec![0; totals.len()], sizes, "a level of the view's recursion"),
+        [bounds, sizes, ..] => {
+            let bounds = bounds.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default);
+            (bounds.collect(), sizes, "a join of the view")
+        }
+        [] => unreachable!("a size"),
+    };
+    let sizes = sizes.as_primitive::<Int64Type>().values();
     let is_over = |(bound, &size): (i128, &i64)| !(0..=i128::from(i64::MAX)).contains(&bound) || size as u64 > limit;
-    let weights = totals.filter(&BooleanArray::from_iter(bounds.zip(sizes).map(is_over))).weights;
-    let message = format!("bigint out of range: a join of the view has more than {limit} rows");
+    let weights = totals.filter(&BooleanArray::from_iter(bounds.into_iter().zip(sizes).map(is_over))).weights;
+    let message = format!("bigint out of range: {subject} has more than {limit} rows");
     let repeat = |text: &str| Arc::new(StringArray::from(vec![text; weights.len()])) as ArrayRef;
     Changes { columns: vec![repeat(SqlState::OUT_OF_RANGE.as_str()), repeat(&message)], weights }
 }

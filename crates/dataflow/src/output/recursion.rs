@@ -26,7 +26,7 @@ pub(super) fn too_deep(rows: &Changes, levels: u32) -> Changes {
     } else {
         let message = format!(
             "a recursive query does not end within {levels} levels (if its data has a cycle, bound the depth in WHERE, \
-             or write UNION and leave out any depth or path)"
+             or write UNION and leave out any depth or path; for a series, use generate_series)"
         );
         (SqlState::LIMIT_EXCEEDED, message)
     };

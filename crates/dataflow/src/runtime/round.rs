@@ -2,8 +2,8 @@
 //!
 //! Flows are run in rounds, by their depth. In a round, each flow whose inputs are now whole is updated, and their output
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
-//! beside their changes. Once nothing that a later round reads has changed on any worker, the rounds end. So a deep view
-//! adds none to an epoch whose changes don't reach it.
+//! beside their changes. Once no later round has work on any worker, the rounds end. So a deep view adds none to an epoch
+//! whose changes don't reach it, and nor do the spare levels of a recursion.
 //!
 //! A round's [fused](super::fusion) flows run first. The others run in *waves*, each of as many as the node has free memory for. Most rounds are one wave.
 //!
@@ -120,9 +120,11 @@ impl Rounds<'_> {
                     }
                 }
             }
-            let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
             let is_done = carried.is_empty() && moves.settled.is_empty() && bundles.is_empty();
-            let goes_on = !is_done || changed.any(|&id| topology.is_read_after(id, round));
+            // Only the workers that get a piece know whether its readers are idle, and they say so in the next round.
+            let goes_on = !is_done
+                || emitted.iter().any(|piece| topology.readers_after(piece.id, round).next().is_some())
+                || delta.keys().flat_map(|&id| topology.readers_after(id, round)).any(|it| !self.is_idle(it, &delta));
             let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
             let (pieces, bundles, all) = self.exchange.route_with_bundles(emitted, bundles, own).await?;
             if !all.overruns.is_empty() {
@@ -349,12 +351,17 @@ impl Rounds<'_> {
         self.overruns.iter().any(|(view, _)| is_involved(*view))
     }
 
-    /// A flow's update, unless it is stopped or can give nothing. It lacks any pending totals that are settled, which its task reads.
-    fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
-        // Such an operator gives nothing without a row in its first input, as in the spare levels of a recursion.
+    /// Whether a flow can give nothing here, as in the spare levels of a recursion: its first input has no row, old or new.
+    fn is_idle(&self, flow: &Flow, delta: &Delta) -> bool {
         let follows_first = matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_) | Operator::Reduce(_));
         let is_empty = |input| !delta.contains_key(&input) && self.state.trace(input).is_blank();
-        if self.is_stopped(flow) || follows_first && flow.inputs.len() > 1 && is_empty(flow.inputs[0]) {
+        // Pending totals are in neither place, but only a flow with one input is given those.
+        follows_first && flow.inputs.len() > 1 && is_empty(flow.inputs[0])
+    }
+
+    /// A flow's update, unless it is stopped or idle. It lacks any pending totals that are settled, which its task reads.
+    fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
+        if self.is_stopped(flow) || self.is_idle(flow, delta) {
             return None;
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();

@@ -65,9 +65,10 @@ impl Topology {
         self.readers.contains_key(&id)
     }
 
-    /// Whether any that runs after this `round` does.
-    pub fn is_read_after(&self, id: ArrangementId, round: u32) -> bool {
-        self.readers.get(&id).is_some_and(|readers| readers.iter().any(|(own, _)| *own > round))
+    /// Those that read it after this `round`.
+    pub fn readers_after(&self, id: ArrangementId, round: u32) -> impl Iterator<Item = &Flow> {
+        let readers = self.readers.get(&id).into_iter().flatten();
+        readers.filter(move |(own, _)| *own > round).map(|(_, place)| &*self.flows[*place])
     }
 
     /// Whether an arrangement has the totals of a view's [finalizer](crate::graph::Finalizer), whose flow runs in this `round`.

@@ -115,6 +115,11 @@ fn top_n() {
 }
 
 #[test]
+fn recursions() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::Recursion], 1));
+}
+
+#[test]
 fn trees_of_all_operators() {
     for_seeds(100, |seed| random_history(seed, &SHAPES, 2));
 }

@@ -125,9 +125,12 @@ impl Session {
         loop {
             let (snapshot, state) = self.committed_state(view).await?;
             let epoch = snapshot.epoch();
+            let replaced = snapshot.catalog().views().find(|(_, it)| it.built_as == Some(view));
+            let id = replaced.map_or(view, |(id, _)| id);
             let is_replacement = snapshot.catalog().get(view).is_some_and(|view| view.is_replacement());
-            let lacks_levels =
-                matches!(state, Some(ViewState::Ready { .. })) && awaits_levels(&*snapshot, [view].into()).await;
+            // One that is refused more levels is as ready as one whose query fails on a row: its reads say why.
+            let lacks_levels = matches!(state, Some(ViewState::Ready { .. }))
+                && awaits_levels(&*snapshot, [id].into()).await.unwrap_or(false);
             drop(snapshot);
             match state {
                 Some(ViewState::Ready { rows_scanned }) if !is_replacement && !lacks_levels => return Ok(rows_scanned),

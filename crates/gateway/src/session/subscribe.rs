@@ -24,6 +24,7 @@ use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_sql::{Field, Subscription};
 use tokio::time::timeout;
 
+use super::deepening::awaits_levels;
 use super::{Rows, Session};
 
 /// A worker that is cut off hears of no commits, so after this long it asks the log.
@@ -108,12 +109,13 @@ impl Subscriber {
 
     /// The change feed from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
     ///
-    /// If the relation trails, that is the next commit to have it whole, and all its changes meanwhile come with that.
+    /// If the relation trails or lacks levels, that is the next commit to have it whole, and all its changes meanwhile come with that.
     async fn catch_up(&mut self, since: Option<Epoch>) -> Result<(ChangeFeed, Epoch)> {
         let snapshot = loop {
             let snapshot = self.leased_snapshot().await?;
             let is_ready = snapshot.catalog().get(self.relation).is_some_and(|relation| relation.is_ready());
-            if !is_ready || snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
+            let trails = snapshot.trailing().is_some_and(|trailing| trailing.cause(self.relation).is_some());
+            if !is_ready || !trails && !awaits_levels(&*snapshot, [self.relation].into()).await? {
                 break snapshot;
             }
             let epoch = snapshot.epoch();

@@ -108,7 +108,7 @@ impl Session {
                 self.move_on_from(snapshot).await;
                 continue;
             }
-            if !self.has_read_its_epoch() && awaits_levels(&*snapshot, planned.statement.relations()).await {
+            if !self.has_read_its_epoch() && awaits_levels(&*snapshot, planned.statement.relations()).await? {
                 self.move_on_from(snapshot).await;
                 continue;
             }

@@ -345,6 +345,9 @@ impl Shared {
             // Its plan can be lowered only against the relations that it was made for.
             let latest = self.snapshots.latest().await?;
             binding.check(&latest.catalog)?;
+            if let Some(old) = latest.catalog.find(&relation.name).and_then(|(_, old)| old.view()) {
+                view.inherit_levels(old);
+            }
             self.snapshots.list_index_candidates(&latest.commit, &latest.catalog, view).await;
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use recursive::recursive;
-use seamline_core::plan::{self, JoinKind, JoinStrategy, Plan};
+use seamline_core::plan::{self, JoinKind, Plan};
 use seamline_core::{Result, SqlState};
 
 use super::{Recursion, Rel, Source};
@@ -45,15 +45,12 @@ impl Recursion {
                 "define it before that one, over all rows, and join the two",
             );
         }
-        let (base, mut step) = (to_plan(&self.base)?, to_plan(&self.step)?);
+        let (base, step) = (to_plan(&self.base)?, to_plan(&self.step)?);
         if !needs_work_table(&step) {
             return refused(
                 "a recursive term that can give rows without a row of the recursive query",
                 "join that query in FROM, by an inner join or on the left of a LEFT JOIN, and put other rows in the first term",
             );
-        }
-        if !self.is_distinct && has_unnest(&step) {
-            check_for_overflow(&mut step);
         }
         let key = |(place, &var)| if place < self.width { Scalar::from(var).key() } else { Scalar::from(var) };
         let keys = self.columns.iter().enumerate().map(|column| key(column).encode(&self.columns));
@@ -76,22 +73,5 @@ fn needs_work_table(plan: &Plan) -> bool {
         Plan::Filter(input, _) | Plan::Project(input, _) | Plan::Unnest { input, .. } => needs_work_table(input),
         Plan::Aggregate { input, .. } | Plan::TopN { input, .. } => needs_work_table(input),
         Plan::Window { input, .. } | Plan::Compare { input, .. } => needs_work_table(input),
-    }
-}
-
-/// Whether it unnests rows of the work table, whose weights may then multiply from level to level.
-#[recursive]
-fn has_unnest(plan: &Plan) -> bool {
-    plan.reads_work_table() && (matches!(plan, Plan::Unnest { .. }) || plan.inputs().into_iter().any(has_unnest))
-}
-
-/// Has each join of the work table check that its weights don't overflow.
-#[recursive]
-fn check_for_overflow(plan: &mut Plan) {
-    if plan.reads_work_table() {
-        if let Plan::Join { strategy, .. } = plan {
-            *strategy = JoinStrategy::ManyToMany;
-        }
-        plan.inputs_mut().into_iter().for_each(check_for_overflow);
     }
 }

@@ -503,12 +503,14 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// A failed view is built again. Any other keeps itself up to date, so all that is left is to commit what has arrived.
+    /// A view that has failed, or been refused more levels, is built again. Any other keeps itself up to date, so all that is
+    /// left is to commit what has arrived.
     pub(in crate::bind) fn refresh(&self, name: &ObjectName) -> Result<Command> {
         let has_failed = self.materialized(name)?.failure().is_some();
         let id = self.existing(name)?.0;
         self.need(Need::Control(id));
-        Ok(if has_failed { Command::Refresh(id) } else { Command::Flush })
+        let is_due = has_failed || self.context.catalog.refused_levels(id).is_some();
+        Ok(if is_due { Command::Refresh(id) } else { Command::Flush })
     }
 
     pub(in crate::bind) fn materialized(&self, name: &ObjectName) -> Result<&Relation> {
