@@ -69,8 +69,13 @@ impl Processes {
 
     /// How long all nodes have run on processors, so far.
     pub(crate) fn processor_time(&self) -> Result<Duration> {
+        self.processor_time_of(|_| true)
+    }
+
+    /// The same, of the nodes whose names are chosen.
+    pub(crate) fn processor_time_of(&self, is_chosen: impl Fn(&str) -> bool) -> Result<Duration> {
         let mut total = Duration::ZERO;
-        for node in self.running.lock().values() {
+        for node in self.running.lock().values().filter(|node| is_chosen(&node.name)) {
             let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
             // SAFETY: plain system calls, which write only to these two variables.
             unsafe {

@@ -219,7 +219,7 @@ impl Scenario {
     ) -> Result<Vec<Built>> {
         let limit = details.limit.map(|limit| format!("SET backfill_rate_limit = {limit};")).unwrap_or_default();
         let settings = limit + if details.private { "SET share_indexes = off" } else { "" };
-        let create = async || {
+        let create = async |views: &[View]| {
             if details.together {
                 try_join_all(views.iter().map(|view| run.create(view, &settings))).await
             } else {
@@ -240,12 +240,14 @@ impl Scenario {
                 return steady::watch(run, Duration::from_secs(details.seconds)).await.map(|()| Vec::new());
             }
             Self::WholeDay => return day::play(run, views, Duration::from_secs(details.seconds)).await,
-            Self::PointReads => return point_reads::during(run, Duration::from_secs(details.seconds), create()).await,
+            Self::PointReads => {
+                return point_reads::during(run, Duration::from_secs(details.seconds), create(views)).await;
+            }
             Self::UncommittedBefore => return uncommitted::before(run, views, details.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, details.uncommitted).await,
             Self::LoadSteps => return pressure::in_steps(run, capacity, offer).await,
             Self::Jam => jam::brake(run, &views[0], rate).await?,
-            Self::Scanners => return scanners::compare(run, views, details.scanners, create).await,
+            Self::Scanners => return scanners::compare(run, views, details.together, details.scanners, create).await,
             Self::ColdCache => return cold::compare(run, views).await,
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
@@ -263,7 +265,7 @@ impl Scenario {
                 return details.disturbance.play(run, views, capacity, Duration::from_secs(details.seconds)).await;
             }
         }
-        create().await
+        create(views).await
     }
 }
 
