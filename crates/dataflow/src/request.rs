@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use seamline_core::cluster::Sample;
 use seamline_core::memory::Headroom;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
-use seamline_store::{ArrangementId, BorrowedRuns, History, MergePart, Merger, hedge, retry};
+use seamline_store::{ArrangementId, BorrowedRuns, HEDGE_LOAN_AFTER, History, MergePart, Merger, hedge, retry};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::backfill::offload::{self, Lender, StoreOrder, StoredOutput, Takeovers};
+use crate::backfill::offload::{self, Laggards, Lender, StoreOrder, StoredOutput, Takeovers};
 use crate::backfill::shared_scan;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
@@ -31,8 +31,6 @@ use crate::selection::{HistoryRead, PageRead, Selected};
 /// How long a step may take on another worker before it is also run here. That is several times what it should take, and its
 /// partitions are not yet behind.
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
-/// The same for a step whose output is also sorted and uploaded there.
-const HEDGE_STORING_AFTER: Duration = Duration::from_secs(5);
 
 /// Another worker that is to run a step.
 #[derive(Clone)]
@@ -172,10 +170,14 @@ async fn step_at(host: &Host, step: Step, remote: Option<Remote>) -> Result<Step
     });
     let nothing_done = Ok(Stepped { page_rows: step.page_rows, ..Stepped::default() });
     let (delay, here) = match &remote.lent {
-        Some((_, takeovers)) => (HEDGE_STORING_AFTER, takeovers.run(here).map(|it| it.unwrap_or(nothing_done)).boxed()),
+        Some((_, takeovers)) => (HEDGE_LOAN_AFTER, takeovers.run(here).map(|it| it.unwrap_or(nothing_done)).boxed()),
         None => (HEDGE_AFTER, here.boxed()),
     };
-    hedge(remote.is_hedged.then_some(delay), there, here).await
+    let stepped = hedge(remote.is_hedged.then_some(delay), there, here).await?;
+    if let (None, Some((lender, _))) = (&stepped.scanner, &remote.lent) {
+        lender.laggards.note(&remote.scanner);
+    }
+    Ok(stepped)
 }
 
 impl Remote {
@@ -195,12 +197,11 @@ impl Remote {
 }
 
 /// Sends parts of merges to a `scanner`.
-pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: &Scanner) -> Merger {
-    let address = scanner.address.clone();
+pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: Scanner, laggards: Arc<Laggards>) -> Merger {
     Arc::new(move |part| {
-        let (caller, address) = (caller.clone(), address.clone());
+        let (caller, scanner, laggards) = (caller.clone(), scanner.clone(), laggards.clone());
         let merge = async move {
-            match caller.call(&address, Request(Ask::Merge(part))).await?.0 {
+            match laggards.watch(&scanner, caller.call(&scanner.address, Request(Ask::Merge(part)))).await?.0 {
                 Reply::Merged(runs) => Ok(runs),
                 _ => Err(SqlState::INTERNAL.error("the wrong reply to a merge")),
             }
@@ -211,7 +212,12 @@ pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: &Scanner) -> Merger {
 
 impl fmt::Debug for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Request").finish_non_exhaustive()
+        let kind = match self.0 {
+            Ask::Step(..) => "step",
+            Ask::Merge(_) => "merge",
+            _ => "read",
+        };
+        f.debug_struct("Request").field("kind", &kind).finish_non_exhaustive()
     }
 }
 

@@ -62,7 +62,8 @@ pub use read::slices::Slices;
 pub use read::small_keys::SmallKeys;
 pub use read::vector::Vector;
 pub use state::{
-    BorrowedRuns, Bulk, DeliveredLayer, Lent, Loan, MergePart, Merger, RunWriter, RunningEpoch, Sizes, State, WalSizes,
+    BorrowedRuns, Bulk, DeliveredLayer, HEDGE_LOAN_AFTER, Lent, Loan, MergePart, Merger, RunWriter, RunningEpoch,
+    Sizes, State, WalSizes,
 };
 pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};

@@ -269,7 +269,8 @@ impl Cluster {
                 background: process.background().into(),
                 reading: process.foreground().into(),
                 long_reading: process.background().into(),
-                threads: 1,
+                // With fewer than all the workers together, a scanner would get no merges.
+                threads: if name == SCANNER { WORKERS.len() } else { 1 },
                 memory_bytes: shape.memory_bytes,
                 broadcasts: Default::default(),
                 spending: Default::default(),

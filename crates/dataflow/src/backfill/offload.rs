@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{Partition, Result};
-use seamline_store::{BorrowedRuns, Key, Layout, Lent, Loan, RunWriter, Trace};
+use parking_lot::Mutex;
+use seamline_core::{Partition, Result, Scanner};
+use seamline_store::{BorrowedRuns, HEDGE_LOAN_AFTER, Key, Layout, Lent, Loan, RunWriter, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 use super::limits::{ENOUGH_TIME, enough_bytes};
 use super::step::{Leg, Step, Stepped, StoredLayer};
@@ -30,6 +32,7 @@ pub(crate) struct Lender {
     /// Those of the view's arrangements.
     pub layouts: Vec<Arc<Layout>>,
     pub workers: usize,
+    pub laggards: Arc<Laggards>,
 }
 
 /// Tells a scanner which output to store, by the owner's sizes, and where.
@@ -153,6 +156,46 @@ impl Takeovers {
         let stepped = here.await;
         self.finished.notify_waiters();
         Some(stepped)
+    }
+}
+
+/// The scanners that have failed some work, or taken so long that their owner has done it first. That work may be a whole step, or
+/// one part of a step or of a merge, which holds up all the other parts.
+#[derive(Default)]
+pub(crate) struct Laggards(Mutex<Vec<Scanner>>);
+
+/// A call to a scanner, which is noted as a laggard if this is dropped at its `deadline` or later.
+struct Watched<'a> {
+    laggards: &'a Laggards,
+    scanner: &'a Scanner,
+    deadline: Option<Instant>,
+}
+
+impl Laggards {
+    pub fn note(&self, scanner: &Scanner) {
+        self.0.lock().push(scanner.clone());
+    }
+
+    /// Awaits a `call` to a `scanner`, for a caller that can't tell who has won the race. One that is given up early says nothing
+    /// of the scanner, as another part may have failed.
+    pub async fn watch<T>(&self, scanner: &Scanner, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut watched = Watched { laggards: self, scanner, deadline: Some(Instant::now() + HEDGE_LOAN_AFTER) };
+        let outcome = call.await;
+        watched.deadline = outcome.is_err().then(Instant::now);
+        outcome
+    }
+
+    /// Those that have been noted since the last time.
+    pub fn take(&self) -> Vec<Scanner> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+impl Drop for Watched<'_> {
+    fn drop(&mut self) {
+        if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            self.laggards.note(self.scanner);
+        }
     }
 }
 

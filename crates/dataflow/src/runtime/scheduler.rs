@@ -10,8 +10,8 @@
 //! cluster or a late commit; and the [`OutputQueues`], which are bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads. It also
-//! [stores](crate::backfill::offload) its steps' output, and merges what owners have received. A step that takes long on a scanner is also run by its
-//! owner, and a scanner that loses that race gets no work for a while.
+//! [stores](crate::backfill::offload) its steps' output, and merges what owners have received if the scanners have as many threads as
+//! they. Work that takes long on a scanner is also done by its owner, and a scanner that loses that race gets none for a while.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,7 @@ use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
 
-use crate::backfill::offload::{Lender, Takeovers};
+use crate::backfill::offload::{Laggards, Lender, Takeovers};
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, CatchUp, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
@@ -55,7 +55,7 @@ const URGENT_TIME: Duration = Duration::from_secs(5);
 const HANDICAP: Duration = Duration::from_secs(60);
 /// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
 const MAX_PARTS: usize = 16;
-/// For how long a scanner gets no steps after one that it has failed, or that its owner has finished first.
+/// For how long a scanner gets no work once it has been among the [`Laggards`].
 const SCANNER_REST: Duration = Duration::from_secs(30);
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
@@ -71,6 +71,7 @@ pub(crate) struct Scheduler {
     running: Vec<Running>,
     /// The scanners that get no steps, and until when, by the barriers' clock.
     resting: Vec<(Scanner, Duration)>,
+    laggards: Arc<Laggards>,
     takeovers: Arc<Takeovers>,
     next_ticket: Ticket,
     /// The view that last had a turn.
@@ -127,6 +128,7 @@ impl Scheduler {
             lags: Lags::new(start),
             running: Vec::new(),
             resting: Vec::new(),
+            laggards: Arc::default(),
             takeovers: Arc::new(Takeovers::new(MAX_CONCURRENT_STEPS)),
             next_ticket: 0,
             turn: RelationId::UNIT,
@@ -142,11 +144,25 @@ impl Scheduler {
         let shipped = views.values_mut().filter(|view| view.backfills().all(|(_, it)| it.output().is_none()));
         shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
-        state.set_mergers(self.scanners().map(|scanner| merger(self.caller.clone(), scanner)).collect());
+        self.rest_laggards();
+        // A scan waits for its merges, which go one slice at a time. On fewer threads than the owner's they would hold it up.
+        let lends_merges = self.lent_threads() >= self.host.threads * (self.others.len() + 1);
+        let merger = |scanner: &Scanner| merger(self.caller.clone(), scanner.clone(), self.laggards.clone());
+        state.set_mergers(self.scanners().filter(|_| lends_merges).map(merger).collect());
+    }
+
+    fn rest_laggards(&mut self) {
+        for scanner in self.laggards.take() {
+            if !self.is_resting(&scanner) {
+                tracing::warn!("{} has not finished a step in time, and gets none for {SCANNER_REST:?}", scanner.name);
+                self.resting.push((scanner, self.lags.now() + SCANNER_REST));
+            }
+        }
     }
 
     /// Starts as many steps as it may. The `state` must be as the last epoch has left it.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
+        self.rest_laggards();
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
             build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, self.lags.ripe());
@@ -320,12 +336,6 @@ impl Scheduler {
                     "finished a step"
                 );
             }
-            if let (Ok(Stepped { scanner: None, .. }), Some(scanner)) = (&stepped, &running.scanner)
-                && !self.is_resting(scanner)
-            {
-                tracing::warn!("{} has not finished a step in time, and gets none for {SCANNER_REST:?}", scanner.name);
-                self.resting.push((scanner.clone(), self.lags.now() + SCANNER_REST));
-            }
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, stepped));
             }
@@ -395,6 +405,11 @@ impl Scheduler {
     /// How many steps this worker may have at a `scanner`.
     fn slots_at(&self, scanner: &Scanner) -> usize {
         (2 * scanner.threads).div_ceil(self.others.len() + 1)
+    }
+
+    /// The threads of all scanners, which all owners share.
+    fn lent_threads(&self) -> usize {
+        self.scanners().map(|scanner| scanner.threads).sum()
     }
 
     /// The scanner that has the least part of its slots in use, if any has room for a step.
@@ -517,8 +532,7 @@ impl Scheduler {
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
     fn part_count(&self) -> usize {
-        let lent: usize = self.scanners().map(|scanner| scanner.threads).sum();
-        (self.host.threads * (self.others.len() + 1)).max(lent).min(MAX_PARTS)
+        (self.host.threads * (self.others.len() + 1)).max(self.lent_threads()).min(MAX_PARTS)
     }
 
     /// Starts one step, or several as a shared scan.
@@ -539,7 +553,10 @@ impl Scheduler {
         let remote = |scanner| Remote { caller: self.caller.clone(), scanner, is_hedged, lent: None };
         let lent = scanner.is_some().then(|| {
             let (layouts, workers) = (views[view].graph.layouts.clone(), self.others.len() + 1);
-            (Lender { writer: state.run_writer(), layouts, workers }, self.takeovers.clone())
+            (
+                Lender { writer: state.run_writer(), layouts, workers, laggards: self.laggards.clone() },
+                self.takeovers.clone(),
+            )
         });
         let at = |scanner| Remote { lent: lent.clone(), ..remote(scanner) };
         let other = scanner.clone().or(other).map(at);

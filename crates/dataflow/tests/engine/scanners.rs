@@ -1,16 +1,20 @@
 //! Workers that own nothing, and store and merge a backfill's output for the owners. Here they share the owners' hosts.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use seamline_core::catalog::Placement;
 use seamline_core::plan::{Aggregate, Plan};
 use seamline_core::{PeerAddress, RelationId, Scanner};
+use seamline_store::HEDGE_LOAN_AFTER;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, for_seeds};
 
 /// An address at which nobody answers.
 const GONE: usize = 99;
+/// How long an upload hangs.
+const STALL: Duration = Duration::from_secs(60);
 
 fn scanner(host: usize, threads: usize) -> Scanner {
     let address = PeerAddress { host_port: host.to_string(), ..PeerAddress::default() };
@@ -30,7 +34,6 @@ async fn loaded(seed: u64, partitions: usize) -> (Cluster, RelationId) {
 
 #[test]
 fn an_owner_uploads_nothing_of_the_steps_that_a_scanner_runs() {
-    const STALL: Duration = Duration::from_secs(60);
     for_seeds(6, |seed| async move {
         let (mut cluster, table) = loaded(seed, 80).await;
         cluster.allowance.scanners.push(scanner(0, 100));
@@ -76,4 +79,44 @@ fn views_are_exact_while_scanners_come_and_go_and_generations_end() {
         }
         cluster.finish_backfills().await;
     });
+}
+
+/// Creates a view that stores each row of the `table` anew, and runs epochs until that has been scanned. Returns how long that took.
+async fn time_to_scan(cluster: &mut Cluster, table: RelationId) -> Duration {
+    cluster.create_view(Plan::Scan { relation: table, columns: vec![1, 0] }, None, Placement::Owner);
+    let began = Instant::now();
+    cluster.epoch().await;
+    while cluster.scans.iter().any(|scan| !scan.done) {
+        sleep(Duration::from_millis(100)).await;
+        cluster.epoch().await;
+    }
+    began.elapsed()
+}
+
+#[test]
+fn a_scanner_that_hangs_in_the_later_parts_of_a_large_partition_is_passed_over() {
+    for_seeds(3, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 1).await;
+        let owner = cluster.owner(0);
+        cluster.allowance.scanners = vec![scanner(owner, 2), scanner(1 - owner, 2)];
+        cluster.stall(1 - owner, Duration::ZERO, STALL);
+        let took = time_to_scan(&mut cluster, table).await;
+        assert!(took < 3 * HEDGE_LOAN_AFTER, "each step has waited for that scanner, {took:?} in all");
+        cluster.stall(1 - owner, Duration::ZERO, Duration::ZERO);
+        sleep(STALL).await;
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn owners_lend_merges_only_to_scanners_that_have_as_many_threads_as_they() {
+    for (threads, are_merges_lent) in [(1, false), (8, true)] {
+        for_seeds(2, |seed| async move {
+            let (mut cluster, table) = loaded(seed, 20).await;
+            cluster.allowance.scanners = vec![scanner(0, threads)];
+            time_to_scan(&mut cluster, table).await;
+            cluster.finish_backfills().await;
+            assert_eq!(cluster.network.merges.load(Ordering::Relaxed) > 0, are_merges_lent);
+        });
+    }
 }

@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{ObjectName, Result, SqlState};
@@ -20,6 +21,8 @@ use super::{RunWriter, Shared, Sizes, State};
 use crate::trace::run::{Hold, Run};
 use crate::{Block, Key, Layout, Store, Trace};
 
+/// How long a borrower may take before the owner does the same work too. One thread needs about half of that for a slice of a merge.
+pub const HEDGE_LOAN_AFTER: Duration = Duration::from_secs(5);
 /// The most parts that a whole slice of a merge is cut into. Each fetches the segments at its ends again.
 const MAX_PARTS_PER_SLICE: u64 = 8;
 

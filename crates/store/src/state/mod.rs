@@ -42,7 +42,7 @@ use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 use self::ingest::Ingested;
 pub use self::ingest::{Bulk, RunWriter};
-pub use self::loan::{BorrowedRuns, Lent, Loan, MergePart, Merger};
+pub use self::loan::{BorrowedRuns, HEDGE_LOAN_AFTER, Lent, Loan, MergePart, Merger};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::replaced::Replaced;

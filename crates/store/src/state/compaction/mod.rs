@@ -35,8 +35,6 @@ const FIRST_PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How many pauses come between two looks for dead bytes, which visit every small segment.
 const PAUSES_PER_CENSUS: u32 = 8;
-/// How long a slice may take on other workers before it is also done here. One thread needs about half of that.
-const HEDGE_AFTER: Duration = Duration::from_secs(5);
 /// How much of a run is checked for damage at a time.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -123,7 +121,7 @@ async fn write(
         tracing::debug!(name: "merged elsewhere", bytes = slice[0].trace.bytes_in_bucket(), "adopted a slice of a merge");
         Some(Ok(vec![runs]))
     };
-    hedge(Some(HEDGE_AFTER), Box::pin(there), Box::pin(here)).await
+    hedge(Some(loan::HEDGE_LOAN_AFTER), Box::pin(there), Box::pin(here)).await
 }
 
 /// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on. They come in three
