@@ -75,6 +75,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | --- | --- |
 | [state-store](state-store.md) | weighted columnar runs |
 | [compaction](compaction.md) | merges that writes pay for, in slices; why epochs grew dearer; objects for a commit |
+| [write-amplification](write-amplification.md) | where written bytes come from; merging by depth and by what lookups spend, and why that was left out |
 | [dead-rows](dead-rows.md) | `min` and top N under retention |
 | [ledger](ledger.md) | one ledger of memory for each node, kept by the allocator, and who gives way when it is full |
 | [one-budget](one-budget.md) | one budget of memory |
