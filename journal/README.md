@@ -126,6 +126,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [fixed-costs](fixed-costs.md) | what a change costs outside the views' flows |
 | [following-changes](following-changes.md) | second homes that follow only what a commit has changed |
 | [cost-of-an-epoch](cost-of-an-epoch.md) | the profile under 900 views; memos of stored runs, an index of flows, and what a log of bundles would gain |
+| [upkeep-kernels](upkeep-kernels.md) | a later profile under 900 views; casts of numerics, `IN` with texts, and strings with NULLs |
 | [write-ahead-log](write-ahead-log.md) | many views' small changes are stored as one record for each epoch, and become runs every eighth commit |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |

@@ -404,8 +404,7 @@ impl Grouping {
         }
         let partitions = numbers.iter().map(|&number| self.keys.partitions()[number as usize]).collect();
         let numbers = numbers.into();
-        let key = |column: &ArrayRef| arrow::compute::take(column, &numbers as &arrow::array::UInt32Array, None);
-        let keys = self.keys.changes().columns.iter().map(|column| key(column).expect("keys in range"));
+        let keys = self.keys.changes().columns.iter().map(|column| seamline_core::take::take(column, &numbers));
         Sorted::trusted(partitions, Changes { columns: keys.chain(totals.columns).collect(), weights: totals.weights })
     }
 }

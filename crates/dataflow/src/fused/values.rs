@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::compute::take;
 use foldhash::HashMap;
 use seamline_core::expr::Expr;
+use seamline_core::take::take;
 use seamline_core::{Changes, memory};
 
 use crate::Host;
@@ -144,7 +144,7 @@ impl<'a> Batch<'a> {
         self.known.get(&value).cloned().or_else(|| {
             let (parent, rows) = self.parent.as_ref()?;
             let all = parent.inherited(value)?;
-            Some(if rows.len() == all.len() { all } else { take(&all, rows, None).expect("rows in range") })
+            Some(if rows.len() == all.len() { all } else { take(&all, rows) })
         })
     }
 }

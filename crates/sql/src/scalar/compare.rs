@@ -93,16 +93,44 @@ fn within<T: Copy>(values: &[T], rank: impl Fn(T) -> i64, range: RangeInclusive<
 /// Which strings equal one. Its length and its last eight bytes mostly decide, and take no call and no branch.
 fn are_equal(texts: &StringArray, wanted: &[u8]) -> BooleanBuffer {
     let (ends, bytes) = (texts.value_offsets(), texts.value_data());
-    let tail = |bytes: &[u8]| match bytes.last_chunk() {
-        Some(&last) => u64::from_be_bytes(last),
-        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-    };
-    let (mask, wanted_tail) = (!u64::MAX.unbounded_shl(8 * wanted.len().min(8) as u32), tail(wanted));
+    let (mask, wanted_tail) = (tail_mask(wanted.len()), tail(wanted));
     BooleanBuffer::collect_bool(texts.len(), |row| {
         let (start, end) = (ends[row] as usize, ends[row + 1] as usize);
         let is_like = (end - start == wanted.len()) & (tail(&bytes[..end]) & mask == wanted_tail);
         if wanted.len() <= 8 { is_like } else { is_like && bytes[start..end] == *wanted }
     })
+}
+
+/// Which strings equal any of a few. Their last eight bytes are read once, and are then compared as a column of integers.
+pub(super) fn are_among(texts: &StringArray, list: &StringArray) -> BooleanBuffer {
+    let (ends, bytes) = (texts.value_offsets(), texts.value_data());
+    let own_tail = |ends: &[i32]| tail(&bytes[..ends[1] as usize]) & tail_mask((ends[1] - ends[0]) as usize);
+    let (tails, mut found) = (Vec::from_iter(ends.windows(2).map(own_tail)), vec![0u64; texts.len().div_ceil(64)]);
+    for wanted in list.iter().flatten().map(str::as_bytes) {
+        let wanted_tail = tail(wanted) as i64;
+        let likes = within(&tails, |tail| tail as i64, wanted_tail..=wanted_tail);
+        for row in BooleanBuffer::new(likes.into(), 0, texts.len()).set_indices() {
+            let text = texts.value(row).as_bytes();
+            let is_equal = text.len() == wanted.len() && (wanted.len() <= 8 || text == wanted);
+            found[row / 64] |= u64::from(is_equal) << (row % 64);
+        }
+    }
+    BooleanBuffer::new(found.into(), 0, texts.len())
+}
+
+/// The last eight of some bytes, or all if they are fewer, as a number.
+#[inline]
+fn tail(bytes: &[u8]) -> u64 {
+    match bytes.last_chunk() {
+        Some(&last) => u64::from_be_bytes(last),
+        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
+/// The bits of a buffer's [`tail`] that belong to its last string, which has `len` bytes.
+#[inline]
+fn tail_mask(len: usize) -> u64 {
+    !u64::MAX.unbounded_shl(8 * len.min(8) as u32)
 }
 
 #[cfg(test)]
@@ -114,6 +142,18 @@ mod tests {
 
     use super::Comparison::*;
     use super::*;
+
+    #[test]
+    fn a_string_is_among_a_few_only_if_all_its_bytes_match() {
+        let words = ["", "a", "\0a", "ba", "12345678", "012345678", "x12345678", "é12345678", "a long one, 12345678"];
+        let all = StringArray::from_iter_values((0..200).map(|row| words[row % words.len()]));
+        for texts in [all.slice(0, 0), all.slice(1, 1), all.slice(3, 150), all] {
+            for list in words.iter().flat_map(|a| words.map(|b| [*a, b])) {
+                let expected = BooleanBuffer::collect_bool(texts.len(), |row| list.contains(&texts.value(row)));
+                assert_eq!(are_among(&texts, &StringArray::from_iter_values(list)), expected, "{list:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_constant_compares_as_a_column_of_it_does() {

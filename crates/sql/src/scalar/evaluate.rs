@@ -18,9 +18,11 @@ use seamline_core::dictionary::{as_encoded, decode, used_entries};
 use seamline_core::take::take;
 use seamline_core::{Result, SqlState};
 
-use super::compare::compare;
+use super::compare::{are_among, compare};
 use super::sums::{numerics_to_terms, small_numerics_to_terms};
-use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, packed, position};
+use super::{
+    Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, packed, position, small_numerics,
+};
 use crate::error::DATA_EXCEPTION;
 use crate::value::letters::Ctype;
 use crate::value::rows::{self, Input, Output, Rows};
@@ -184,12 +186,23 @@ impl Scalar {
                 is_in(&arguments[0].run(columns, rows)?, &list)
             }
             Function::Arithmetic(_) | Function::Math(Math::Round(_)) if self.ty == Type::Numeric => {
-                Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
+                match self.small_numerics(columns, rows) {
+                    Some(small) => small_numerics::to_column(small),
+                    None => Output::collect(self.ty, self.large_numerics(columns, rows)?.into_iter().map(Ok)),
+                }
+            }
+            Function::Cast
+                if arguments[0].ty == Type::Numeric
+                    && self.ty.digits().is_some()
+                    && let Some(small) = arguments[0].small_numerics(columns, rows)
+                    && let Some(scaled) = small_numerics::to_scaled(small, self.ty) =>
+            {
+                Ok(scaled)
             }
             Function::Sums(Sums::ToTerms) if arguments[0].ty == Type::Numeric => {
                 match arguments[0].small_numerics(columns, rows) {
                     Some(small) => small_numerics_to_terms(small),
-                    None => numerics_to_terms(arguments[0].numerics(columns, rows)?),
+                    None => numerics_to_terms(arguments[0].large_numerics(columns, rows)?),
                 }
             }
             // The key of a double only makes its two zeros alike, which no other constant can tell apart.
@@ -361,6 +374,9 @@ fn is_in(values: &ArrayRef, list: &ArrayRef) -> Result<ArrayRef> {
 
     match (values.data_type(), values.data_type().primitive_width()) {
         (DataType::Utf8, _) if list.len() > FEW => hashed::<&str>(values, list),
+        (DataType::Utf8, _) if list.len() > 1 && list.null_count() == 0 => {
+            Ok(Arc::new(BooleanArray::new(are_among(values.as_string(), list.as_string()), values.nulls().cloned())))
+        }
         (_, Some(4)) if list.len() > FEW => hashed::<i32>(values, list),
         (_, Some(8)) if list.len() > FEW => hashed::<i64>(values, list),
         _ => {

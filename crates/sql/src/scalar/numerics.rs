@@ -18,9 +18,14 @@ impl Scalar {
     /// The values of a numeric expression.
     #[recursive]
     pub(super) fn numerics(&self, columns: &[ArrayRef], rows: usize) -> Result<Numerics> {
-        if let Some(small) = self.small_numerics(columns, rows) {
-            return Ok(small.into_iter().map(|value| value.map(Numeric::from)).collect());
+        match self.small_numerics(columns, rows) {
+            Some(small) => Ok(small.into_iter().map(|value| value.map(Numeric::from)).collect()),
+            None => self.large_numerics(columns, rows),
         }
+    }
+
+    /// The same, where the shortcut has given up.
+    pub(super) fn large_numerics(&self, columns: &[ArrayRef], rows: usize) -> Result<Numerics> {
         match (&self.node, self.arguments()) {
             (Node::Call(Function::Cast, _), [value]) if let Some((precision, scale)) = value.ty.digits() => {
                 let decimals = cast(value.ty, Rows(&[value.run(columns, rows)?], Type::inferred(precision, scale)))?;

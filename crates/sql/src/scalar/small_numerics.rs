@@ -5,11 +5,13 @@
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::LargeBinaryType;
 use recursive::recursive;
+use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
 use super::{Arithmetic, Function, Math, Node, Scalar};
-use crate::value::rows::{Input, reader};
+use crate::value::rows::{Input, Output, reader, write_bytes};
 use crate::value::{Numeric, Rounding, SmallNumeric, Type};
 
 /// A value for each row, or NULL.
@@ -138,6 +140,34 @@ impl Scalar {
     }
 }
 
+/// A column of the type `numeric`.
+pub(super) fn to_column(values: SmallNumerics) -> Result<ArrayRef> {
+    write_bytes::<LargeBinaryType, _>(values.into_iter().map(Ok), |value, out| {
+        Numeric::encode_small(value, out);
+        Ok(())
+    })
+}
+
+/// A column of a type with [`Type::digits`], if all `values` fit it once they are rounded, and are still small.
+pub(super) fn to_scaled(values: SmallNumerics, to: Type) -> Option<ArrayRef> {
+    fn collect<T: TryFrom<i128> + Output>(values: SmallNumerics, to: Type) -> Option<ArrayRef> {
+        let (precision, scale) = to.digits()?;
+        let bound = 10u128.pow(precision.into());
+        let scaled = |value: SmallNumeric| {
+            let (digits, _) = SmallNumeric::rounded(value.widened(), scale, Rounding::Nearest)?.widened();
+            T::try_from(digits).ok().filter(|_| digits.unsigned_abs() < bound)
+        };
+        let checked = |value| scaled(value).ok_or_else(|| to.overflow());
+        T::collect(to, values.into_iter().map(|value| value.map(checked).transpose())).ok()
+    }
+    match to {
+        Type::SmallInt => collect::<i16>(values, to),
+        Type::Int => collect::<i32>(values, to),
+        Type::BigInt => collect::<i64>(values, to),
+        _ => collect::<i128>(values, to),
+    }
+}
+
 fn combine(
     mut values: SmallNumerics,
     others: &SmallNumerics,
@@ -147,4 +177,31 @@ fn combine(
         *value = if let (Some(a), Some(b)) = (*value, *other) { Some(operation(a, b)?) } else { None };
     }
     Some(values)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scalar::cast::cast;
+    use crate::value::rows::Rows;
+
+    #[test]
+    fn a_small_numeric_is_cast_as_its_stored_form_is() {
+        let texts = "0 0.00 0.5 -0.5 0.49 2.5 -2.5 9.995 -9.994 99.95 32767.4 32767.5 -32768.49 -32768.5 2147483647.5 \
+            -2147483648 999999999999999999 0.0000000000000005";
+        let decimals =
+            [(3, 2), (3, 1), (1, 0), (18, 0), (38, 2), (38, 18), (38, 20)].map(|(p, s)| Type::inferred(p, s));
+        let mut shortcuts = 0;
+        for text in texts.split(' ') {
+            let values = vec![SmallNumeric::parse(text), None];
+            let stored = Type::Numeric.parse([Some(text), None]).unwrap();
+            assert_eq!(&to_column(values.clone()).unwrap(), &stored, "{text}");
+            for to in [Type::SmallInt, Type::Int, Type::BigInt].into_iter().chain(decimals) {
+                let Some(scaled) = to_scaled(values.clone(), to) else { continue };
+                assert_eq!(Ok(scaled), cast(Type::Numeric, Rows(std::slice::from_ref(&stored), to)), "{text} as {to}");
+                shortcuts += 1;
+            }
+        }
+        assert!(shortcuts > 100, "{shortcuts}");
+    }
 }

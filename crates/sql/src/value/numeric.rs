@@ -49,6 +49,19 @@ fn with_digits<T>(value: &IBig, read: impl FnOnce(&str) -> T) -> T {
     }
 }
 
+/// Appends the stored form, without the scale, of a number that has these decimal `digits` and is not zero.
+#[inline]
+fn put_digits(is_negative: bool, digits: &str, scale: u32, out: &mut Vec<u8>) {
+    out.push(if is_negative { NEGATIVE } else { POSITIVE });
+    let (start, last) = (out.len(), digits.bytes().rposition(|digit| digit != b'0').expect("not zero"));
+    out.extend(((digits.len() as i32 - scale as i32) ^ i32::MIN).to_be_bytes());
+    out.extend_from_slice(&digits.as_bytes()[..=last]);
+    out.push(0);
+    if is_negative {
+        out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+    }
+}
+
 fn divide(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig {
     let (quotient, remainder) = dividend.div_rem(divisor);
     let is_negative = dividend.is_negative() != divisor.is_negative();
@@ -170,19 +183,22 @@ impl Numeric {
             Self::Special(value) if value.is_nan() => out.push(NAN),
             Self::Special(value) => out.push(if *value > 0.0 { INFINITY } else { MINUS_INFINITY }),
             Self::Finite(value, _) if value.is_zero() => out.push(ZERO),
-            Self::Finite(value, scale) => with_digits(value, |digits| {
-                out.push(if value.is_negative() { NEGATIVE } else { POSITIVE });
-                let start = out.len();
-                out.extend(((digits.len() as i32 - *scale as i32) ^ i32::MIN).to_be_bytes());
-                out.extend_from_slice(digits.trim_end_matches('0').as_bytes());
-                out.push(0);
-                if value.is_negative() {
-                    out[start..].iter_mut().for_each(|byte| *byte = !*byte);
-                }
-            }),
+            Self::Finite(value, scale) => {
+                with_digits(value, |digits| put_digits(value.is_negative(), digits, *scale, out))
+            }
         }
         out.extend((number.scale().unwrap_or(0) as u16).to_be_bytes());
         Ok(())
+    }
+
+    /// Like [`Self::encode`], without big integers.
+    #[inline]
+    pub fn encode_small(small: SmallNumeric, out: &mut Vec<u8>) {
+        match small.digits {
+            0 => out.push(ZERO),
+            value => put_digits(value < 0, itoa::Buffer::new().format(value.unsigned_abs()), small.scale().into(), out),
+        }
+        out.extend(u16::from(small.scale()).to_be_bytes());
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
@@ -437,6 +453,9 @@ mod tests {
             large.clone().encode(&mut stored).unwrap();
             for small in [SmallNumeric::parse(text), Numeric::decode_small(&stored)].into_iter().flatten() {
                 assert_eq!(Numeric::from(small), large, "{text}");
+                let mut small_stored = Vec::new();
+                Numeric::encode_small(small, &mut small_stored);
+                assert_eq!(small_stored, stored, "{text}");
                 smalls.push(small);
             }
         }

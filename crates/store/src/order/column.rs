@@ -2,10 +2,11 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, LargeBinaryArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, GenericByteArray, LargeBinaryArray, StringArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ArrowNativeType, ByteArrayType, DataType};
 use arrow::downcast_primitive_array;
 use seamline_core::dictionary;
 use seamline_core::plan::SortKey;
@@ -139,10 +140,7 @@ impl<'a> Column<'a> {
     ) -> bool {
         match self.adjacent_strings() {
             Some((offsets, buffer)) => rows.all(|row| visit(Prefix::between(buffer, offsets[row], offsets[row + 1]))),
-            None => rows.all(|row| {
-                let buffer = if self.is_null(row) { &[] } else { self.values.bytes(row) };
-                visit(Prefix { buffer, len: buffer.len() })
-            }),
+            None => rows.all(|row| visit(self.string(row))),
         }
     }
 
@@ -160,10 +158,7 @@ impl<'a> Column<'a> {
         let mut codes = vec![None; entries.len() + 1];
         rows.all(|row| {
             let entry = if self.is_null(row) { entries.len() } else { own[row] as usize };
-            let code = codes[entry].get_or_insert_with(|| {
-                let buffer = if self.is_null(row) { &[] } else { self.values.bytes(row) };
-                dictionary.code(Prefix { buffer, len: buffer.len() })
-            });
+            let code = codes[entry].get_or_insert_with(|| dictionary.code(self.string(row)));
             visit(*code, dictionary)
         })
     }
@@ -178,8 +173,28 @@ impl<'a> Column<'a> {
         if let Some((offsets, buffer)) = self.adjacent_strings() {
             return rows.map(|row| of(Prefix::between(buffer, offsets[row], offsets[row + 1]))).collect();
         }
-        let strings = rows.map(|row| if self.is_null(row) { &[] } else { self.values.bytes(row) });
-        strings.map(|buffer| of(Prefix { buffer, len: buffer.len() })).collect()
+        rows.map(|row| of(self.string(row))).collect()
+    }
+
+    /// The string of a row, or an empty one for NULL. In an ordinary array the rest of the buffer follows it, so that its words are
+    /// read whole, and no branch depends on its length or on whether it is NULL.
+    #[inline(always)]
+    fn string(&self, row: usize) -> Prefix<'a> {
+        #[inline(always)]
+        fn in_buffer<T: ByteArrayType>(values: &GenericByteArray<T>, row: usize) -> Prefix<'_> {
+            let [start, end] = [row, row + 1].map(|at| values.value_offsets()[at].as_usize());
+            Prefix { buffer: &values.value_data()[start..], len: end - start }
+        }
+        let string = match self.values {
+            Values::Text(values) => in_buffer(values, row),
+            Values::Binary(values) => in_buffer(values, row),
+            Values::LargeBinary(values) => in_buffer(values, row),
+            values => {
+                let buffer = if self.is_null(row) { &[] } else { values.bytes(row) };
+                return Prefix { buffer, len: buffer.len() };
+            }
+        };
+        Prefix { len: select_unpredictable(self.is_null(row), 0, string.len), ..string }
     }
 
     /// Its offsets and its bytes, if it is an ordinary array of strings without NULLs.

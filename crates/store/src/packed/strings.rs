@@ -23,6 +23,7 @@ impl StringPlanes {
     /// Appends `entries`: one for each row, or else those that the rows' `codes` stand for.
     pub fn pack(entries: Vec<&[u8]>, codes: Option<&[i64]>, out: &mut Vec<u8>) -> Self {
         let longest = entries.iter().map(|entry| entry.len()).max().unwrap_or(0);
+        reserve(out, entries.iter().map(|entry| entry.len()).sum());
         let (entries, offsets) = (entries.len(), append(entries.into_iter(), out));
         Self { offsets, entries, codes: codes.map(|codes| Plane::pack(codes, None, out)), longest }
     }
@@ -31,7 +32,9 @@ impl StringPlanes {
     pub fn pack_adjacent(offsets: &[impl Copy + Into<i64>], bytes: &[u8], out: &mut Vec<u8>) -> Self {
         let (first, entries) = (offsets[0].into(), offsets.len() - 1);
         let shift = out.len() as i64 - first;
-        out.extend_from_slice(&bytes[first as usize..offsets[entries].into() as usize]);
+        let bytes = &bytes[first as usize..offsets[entries].into() as usize];
+        reserve(out, bytes.len());
+        out.extend_from_slice(bytes);
         let offsets = Vec::from_iter(offsets.iter().map(|&offset| offset.into() + shift));
         let longest = offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize;
         Self { offsets: Plane::pack(&offsets, None, out), entries, codes: None, longest }
@@ -68,6 +71,12 @@ impl StringPlanes {
             block,
         }
     }
+}
+
+/// Makes room for so many `bytes` of strings, and for a little after them. A buffer that they just filled would be doubled for their
+/// offsets, and shrunk again for the block, with a copy each time.
+fn reserve(out: &mut Vec<u8>, bytes: usize) {
+    out.reserve(bytes + bytes / 8);
 }
 
 fn append<'a>(strings: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> Plane {
