@@ -1,7 +1,7 @@
 """The checks of `outside` pass a small true history, and catch each of some false ones."""
 
 import pytest
-from outside import checks, queries
+from outside import checks, queries, scripts
 from outside.checks import sizes
 from outside.history import Call, History
 
@@ -43,6 +43,39 @@ def test_a_true_history_passes():
 )
 def test_a_false_history_breaks_its_promise(promise, name, lie):
     assert promise in broken(TRUE | {name: TRUE[name] | lie})
+
+
+REACHED = scripts.VIEWS["graph"]["reached"].query
+CYCLE = "INSERT INTO edges VALUES (1, 0, 1), (2, 1, 2), (3, 2, 1)"
+LARGE = {name: TRUE[name] for name in ("first", "second", "acknowledgement")} | {
+    "cycle": {"op": "script", "script": "graph", "step": 1, "statements": [CYCLE]},
+    "cut": {"op": "script", "script": "graph", "step": 2, "statements": ["DELETE FROM edges WHERE id = 1"]},
+    "step": {"op": "step", "script": "graph", "step": 2},
+    "read": {"op": "read", "script": "graph", "step": 2, "promises": [170], "query": REACHED, "rows": [[0]]},
+    "early": {"op": "snapshot", "table": "events", "epoch": 19, "progress": [["a", 1, 0, 1, 1, 10]]},
+    "late": {"op": "snapshot", "table": "events", "epoch": 20, "progress": [["a", 2, 0, 1, 2, 15]]},
+}
+
+
+@pytest.mark.parametrize(
+    "promises, name, lie",
+    [
+        (set(), "read", {}),
+        ({170}, "read", {"rows": [[0], [1], [2]]}),
+        ({5}, "read", {"step": 1, "rows": [[0], [1], [2]]}),
+        ({169}, "late", {"progress": [["a", 2, 0, 1, 3, 20]]}),
+        ({169}, "early", {"epoch": 21, "progress": [["a", 2, 0, 1, 2, 15]]}),
+        ({169}, "early", {"failure": "a file is missing"}),
+    ],
+)
+def test_scripted_views_and_snapshots_are_judged(promises, name, lie):
+    assert broken(LARGE | {name: LARGE[name] | lie}) == promises
+
+
+def test_an_iceberg_table_must_catch_up():
+    calm = {"calm": {"op": "calm", "stuck": []}}
+    assert not broken(LARGE | calm)
+    assert broken(LARGE | {"late": LARGE["early"]} | calm) == {169}
 
 
 def late(fault, streams=(), is_timed=True):

@@ -22,6 +22,9 @@ parser.add_argument("--bucket", action="store_true", help="use SeaweedFS and etc
 # Tries a full store, and so found that small drops used up its reserve (`b9a03e0`). Off because mounting takes root.
 # Turn it on after a change to how room is set aside or freed. See journal/outside-check.md.
 parser.add_argument("--small-disk", action="store_true", help="mount a file system for the folder, and fill it now and then")
+# Adds the faults of such workers. Off because only the views of `--mix large` give them much to do. Turn it on with
+# that mix. See journal/outside-check.md.
+parser.add_argument("--builders", type=int, default=0, help="how many backfill-only workers to add")
 parser.add_argument("--partitions", type=int, help="with few, more of a scan's pages end inside one")
 # Deals more faults in the same time: 1,953 of the 2,120 at `be624ef` were brief. Off because such faults try answers
 # more than times. Turn it on for many seeds in search of a wrong answer. See journal/outside-check.md.

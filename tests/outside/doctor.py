@@ -69,6 +69,13 @@ LIES = [
     (89, "look", lambda it: it.promise == 89 and it.rows, lambda it: {"rows": one_more(it.rows)}),
     (90, "transferred", lambda it: it.committed, lambda it: {"committed": False}),
     (90, "messages", lambda it: it.topic == "progress_out" and it.messages, lambda it: {"messages": [[at, [0]] for at, _ in it.messages]}),
+    # These need the mix `large`.
+    (132, "look", lambda it: it.promise == 132 and it.rows[0][-1], lambda it: {"rows": one_more(it.rows)}),
+    (169, "snapshot", lambda it: it.epoch, lambda it: {"progress": one_more(it.progress)}),
+    (169, "snapshot", lambda it: it.epoch, lambda it: {"epoch": it.epoch + 500}),
+    (169, "snapshot", None, lambda it: {"failure": "a file is missing"}),
+    *((row, "read", lambda it, row=row: row in (it.promises or []), lambda it: {"rows": it.rows[1:]}) for row in (82, 170, 171, 172)),
+    (5, "read", lambda it: it.script, lambda it: {"step": 1}),
 ]
 
 

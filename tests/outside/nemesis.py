@@ -74,6 +74,10 @@ class Nemesis:
         self.deck += [self.cut_pair, self.cut_from_leader, self.cut_off_standby, self.drop_large_packets, self.narrow_link]
         self.deck += [self.kill_connections_silently, self.slow_node, self.damage_vital_objects, self.intrude]
         self.deck += [self.fill_disk] * 2 * options.small_disk
+        if nodes.builders:
+            self.deck += [self.kill_builder, self.pause_builder, self.cut_builder] * 2
+        if nodes.lake:
+            self.deck += [self.kill_during_load, self.cut_catalog] * 2
         if nodes.bucket:
             self.deck += [self.cut_store, self.cut_log, self.outage, self.refuse_reads, self.refuse_writes]
             self.deck += [self.refuse_object, self.fill_store]
@@ -117,7 +121,7 @@ class Nemesis:
         """Whether all nodes are in service again, so that the next fault is the only one."""
         deadline = time.monotonic() + RECOVERY_LIMIT_S / 2
         while time.monotonic() < deadline:
-            rows = self.ask(self.worker(), "SELECT name FROM seamline.nodes WHERE is_leader OR state IN ('active', 'standby')")
+            rows = self.ask(self.worker(), "SELECT name FROM seamline.nodes WHERE is_leader OR state IN ('active', 'standby', 'backfill-only')")
             if {node.name for node in self.nodes.running()} <= {name for [name] in rows or []}:
                 return True
             time.sleep(0.3)
@@ -166,6 +170,7 @@ class Nemesis:
         self.revive_the_dead()
         for node in nodes:
             node.kill()
+        self.fault.killed_at = time.monotonic()
         meanwhile()
         self.linger()
         for node in self.random.sample(nodes, len(nodes)):
@@ -215,6 +220,39 @@ class Nemesis:
 
     def kill_worker(self):
         return self.restart(self.worker())
+
+    def await_rows(self, query):
+        """Waits a while for the moment that a fault is aimed at. The fault is timed from then on."""
+        deadline = time.monotonic() + 15
+        while not self.ask(self.worker(), query) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        self.fault.start = time.monotonic()
+
+    def kill_during_load(self):
+        self.await_rows("SELECT 1 FROM seamline.storage WHERE name ~ 'freight__[0-9]+$' AND rows_bytes > 0")
+        return self.kill_worker()
+
+    def busy_builder(self):
+        self.await_rows("SELECT 1 FROM seamline.views WHERE state <> 'ready' AND rows_scanned > 50000")
+        return self.random.choice(self.nodes.running("builder"))
+
+    def kill_builder(self):
+        return self.restart(self.busy_builder())
+
+    def pause_builder(self):
+        self.pause(builder := self.busy_builder())
+        return [builder]
+
+    def cut_builder(self):
+        """Its requests or its uploads are held and arrive late, or are lost."""
+        builder = self.busy_builder()
+        link = builder.links[self.random.choice([name for name in ("peers", "store") if name in builder.links])]
+        self.pause(link) if self.random.random() < 0.5 else self.impair((link, {"largest": 1400}))
+        return [builder]
+
+    def cut_catalog(self):
+        """Commits to Iceberg's catalog are held and arrive late, or their connections break."""
+        self.random.choice([self.pause, self.restart])(self.nodes.catalog_link)
 
     def kill_leader(self):
         return self.restart(self.leader())

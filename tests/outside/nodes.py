@@ -44,8 +44,11 @@ class Process:
         self.argv, self.log, self.child = list(map(str, argv)), log, None
         self.environment = os.environ | (environment or {})
 
+    def command(self):
+        return self.argv
+
     def start(self):
-        self.child = self.child or spawn(self.argv, self.log, signal.SIGKILL, env=self.environment)
+        self.child = self.child or spawn(self.command(), self.log, signal.SIGKILL, env=self.environment)
 
     def signal(self, number):
         if self.child:
@@ -74,18 +77,27 @@ class Node(Process):
         self.role, self.name, self.port = role, f"{role}-{number}", port
         self.folder, self.peak_mib, self.peak_at = cluster.folder / self.name, 0, None
         targets, environment = {"peers": port + 3}, {"RUST_BACKTRACE": "1"}
-        argv = [BINARY, role, "--name", self.name, "--dir", self.folder, "--port", port, "--store", cluster.store]
+        is_worker = role != "coordinator"
+        argv = [BINARY, "worker" if is_worker else role, "--name", self.name, "--dir", self.folder, "--port", port, "--store", cluster.store]
         argv += ["--peer-advertise", f"127.0.0.1:{port + 4}", "--admin-password-file", cluster.folder / "password"]
         argv += ["--secret-file", cluster.folder / "secret"]
         argv += ["--partitions", cluster.partitions] if role == "coordinator" and cluster.partitions else []
-        argv += ["--threads", 2, "--memory", f"{MEMORY_MIB}MiB"] if role == "worker" else []
-        argv += ["--external", cluster.folder / "external"] if role == "worker" else []
+        argv += ["--threads", 2, "--memory", f"{MEMORY_MIB}MiB"] if is_worker else []
+        argv += ["--external", cluster.folder / "external"] if is_worker else []
+        if cluster.lake and is_worker:
+            argv += ["--external", "s3://warehouse", "--external", cluster.catalog]
+            environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{cluster.lake.port}", "AWS_SKIP_SIGNATURE": "true"}
+        if cluster.builders:
+            environment |= {"SEAMLINE_LOG": "warn,seamline=info,seamline_dataflow::backfill::offload=debug"}
         if cluster.bucket:
             targets |= {"store": cluster.bucket.port, "log": cluster.bucket.etcd_port}
             environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{port + 5}", "AWS_SKIP_SIGNATURE": "true"}
             argv += ["--meta", f"etcd://127.0.0.1:{port + 6}/cluster"]
         self.links = {name: Link(port + 4 + at, target, cluster.folder) for at, (name, target) in enumerate(targets.items())}
         super().__init__(argv, cluster.folder / f"{self.name}.log", environment)
+
+    def command(self):
+        return self.argv + ["--backfill-only"] * (self.role == "builder")
 
     def measure(self):
         """Keeps the peak of its memory, mapped files aside, and its time. Kills it at three times its limit, to protect the machine."""
@@ -99,14 +111,21 @@ class Node(Process):
 
 
 class Nodes:
-    """Two coordinators and some workers, on `bucket` and its etcd, or else on the folder `store` within `folder`."""
+    """Two coordinators and some workers, on `bucket` and its etcd, or else on the folder `store` within `folder`.
 
-    def __init__(self, folder, workers, bucket=None, partitions=None):
+    Builders are workers with `--backfill-only`. `lake` is a bucket with an Iceberg catalog, which has a link of its own.
+    """
+
+    def __init__(self, folder, workers, bucket=None, partitions=None, builders=0, lake=None):
+        self.builders, self.lake = builders, lake
         self.folder, self.bucket, self.partitions = folder, bucket, partitions
         self.store = "s3://bucket/cluster" if bucket else folder / "store"
-        roles = [("coordinator", 0), ("coordinator", 1), *(("worker", n) for n in range(workers + SPARE_WORKERS))]
-        self.claim = claim_ports(PORTS_PER_NODE * len(roles))
+        roles = [("coordinator", 0), ("coordinator", 1), *(("builder", n) for n in range(builders))]
+        roles += [("worker", n) for n in range(workers + SPARE_WORKERS)]
+        self.claim = claim_ports(PORTS_PER_NODE * len(roles) + 1)
         first = self.claim.getsockname()[1] + 1
+        last = first + PORTS_PER_NODE * len(roles)
+        self.catalog, self.catalog_link = f"http://127.0.0.1:{last}", lake and Link(last, lake.catalog_port, folder)
         self.all = [Node(*role, first + PORTS_PER_NODE * at, self) for at, role in enumerate(roles)]
         self.ports = [node.port for node in self.all if node.role == "worker"]
 
@@ -135,7 +154,7 @@ class Nodes:
         return Process([*model.argv[:2], *argv], self.folder / "strangers.txt", model.environment)
 
     def links(self):
-        return [link for node in self.all for link in node.links.values()]
+        return [link for node in self.all for link in node.links.values()] + [self.catalog_link] * bool(self.lake)
 
     def running(self, role=None):
         return [node for node in self.all if node.child and role in (None, node.role)]

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 from harness.bucket import Bucket
 from harness.cluster import BINARY
+from harness.iceberg import CatalogBucket
 from harness.postgres import Upstream
 
 from . import load, queries
@@ -75,6 +76,7 @@ def watched(nodes, recorder):
             panics = [" ".join(lines[at : at + 2]) for at, line in enumerate(lines) if "panicked at" in line]
             leaks = [line for line in lines if any(word in line for word in (PASSWORD, SECRET, USER_PASSWORD, "hunter2"))]
             fields = {"peak_mib": node.peak_mib, "peak_at": node.peak_at, "limit_mib": MEMORY_MIB, "panics": panics, "leaks": leaks}
+            fields["stored"] = sum("that a scanner has stored" in line for line in lines)
             recorder.note("node", node=node.name, staged=sum("is being staged" in line for line in lines), **fields)
 
 
@@ -147,19 +149,22 @@ def record(options, folder):
     recorder = Recorder(history, "nemesis")
     store = "a bucket" if options.bucket else "a small disk" if options.small_disk else "a folder"
     shape = [options.mix, f"{options.workers} workers", store, options.partitions and f"{options.partitions} partitions", options.brief and "brief"]
+    shape += [options.builders and f"{options.builders} builders", options.upgrade_from and "upgraded"]
     shape += [options.without and f"without {len(options.without)} kinds of client"]
     clock = {"unix_time": time.time()}  # To find a call's moment in the nodes' logs.
     recorder.note("shape", **clock, flags=", ".join(filter(None, [*shape, options.timed and "timed"])), towers=TOWERS)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: [shutil.rmtree(path) for path in folder.iterdir() if path.is_dir()])
         upstream = stack.enter_context(Upstream())
-        bucket = stack.enter_context(Bucket()) if options.bucket else None
-        nodes = Nodes(folder, options.workers, bucket, options.partitions)
+        is_large = options.mix in ("large", "all")
+        lake = stack.enter_context(CatalogBucket()) if is_large else None
+        bucket = (lake or stack.enter_context(Bucket())) if options.bucket else None
+        nodes = Nodes(folder, options.workers, bucket, options.partitions, options.builders, lake)
         if options.small_disk:
             stack.enter_context(small_disk(nodes.store))
         run = SimpleNamespace(history=history, seed=options.seed, ports=nodes.ports, upstream=upstream, store=nodes.store)
         run.producers, run.backups, run.mix = queries.PRODUCERS, folder / "backups", options.mix
-        run.external = folder / "external"
+        run.external, run.is_large, run.lake, run.catalog = folder / "external", is_large, lake, nodes.catalog
         run.last_call = folder / "last-call"  # Once this file exists, no fault or large request begins.
         run.environment = bucket.flags()["environment"] if bucket else {}
         kinds = {kind: clients for kind, clients in load.CLIENTS.items() if kind in load.MIXES[run.mix] - {*options.without}}

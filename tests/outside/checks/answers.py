@@ -72,6 +72,9 @@ def gather(history):
     for call in history.all("subscribed") + history.all("received"):
         promises = [54] if call.op == "received" else [51, 52] if call.since else [51]
         yield Answer(promises, call, offsets_in(call.progress), queries.progress(version_in(call.progress)), call.progress)
+    for call in history.ok("snapshot"):
+        if call.epoch:
+            yield Answer([169], call, offsets_in(call.progress), queries.progress(version_in(call.progress)), call.progress)
     for call in history.ok("copied"):
         yield Answer([41], call, offsets_in(call.rows), queries.progress(0), call.rows)
     for call in history.all("exported"):

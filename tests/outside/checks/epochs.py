@@ -23,6 +23,8 @@ def sightings(history):
             yield Sighting(call.epoch, offsets(call) | version(call), 3, call)
         elif call.op in ("subscribed", "received"):
             yield Sighting(call.epoch, offsets_in(call.progress) | version(call), 54 if call.op == "received" else 51, call)
+        elif call.op == "snapshot" and call.epoch:
+            yield Sighting(call.epoch, offsets_in(call.progress) | version(call), 169, call)
         elif call.op == "restore":
             yield from (Sighting(call.backup_epoch, offsets(read), 56, call) for read in call.copy_history.ok("read"))
 

@@ -3,7 +3,7 @@
 from ..history import LOST
 
 #: The promise that a client's getting stuck breaks, if not that of recovery.
-WAITS_FOR = dict.fromkeys(["analyst", "seeder", "swapper", "replacer", "deepener", "roller", "rebuilder"], 20)
+WAITS_FOR = dict.fromkeys(["analyst", "seeder", "swapper", "replacer", "deepener", "roller", "rebuilder", "crowd", "graph"], 20)
 
 
 def check_errors(history, verdict):

@@ -5,10 +5,26 @@ import itertools
 import re
 from collections import Counter, defaultdict
 
-PROMISES = range(1, 91)
+PROMISES = [*range(1, 91), 132, *range(169, 173)]
 SHOWN_PER_PROMISE = 8
 #: Violations whose descriptions begin alike for so long, numbers aside, are shown as one.
 LIKENESS_CHARS = 110
+
+
+def reached(history):
+    """How often the run came to what is hard to bring about."""
+    losses = [it for it in history.all("fault") if it.kind in ("kill_worker", "kill_during_load", "spoil_folder")]
+    met = [load for load in history.ok("freight") if any(load.start < (it.killed_at or 0) < load.end for it in losses)]
+    return {
+        "steps stored by builders": sum(node.stored or 0 for node in history.all("node")),
+        "views with spread keys": len(history.all("built", is_spread=True)),
+        "loads": len(history.ok("freight")),
+        "loads that went on past a kill": sum(not load.notices for load in met),
+        "loads that started over": sum(bool(load.notices) for load in history.ok("freight")),
+        "snapshots": len({(call.table, call.epoch) for call in history.ok("snapshot") if call.epoch}),
+        "reads that met too few levels": len(history.all("read", error="55S02")),
+        "backfills under way at the upgrade": sum(len(call.unfinished or []) for call in history.all("fault")),
+    }
 
 
 class Verdict:
@@ -35,7 +51,7 @@ class Verdict:
             late[promise] += sum(seconds > limit_s for seconds, _ in taken)
         broken = {promise: len(calls) for promise, calls in sorted(self.broken.items())}
         run = {"flags": "".join(it.flags for it in history.all("shape")), "faults": len(history.all("fault")), "calls": len(history.calls)}
-        return run | {"checks": self.exercised, "broken": broken, "times": times, "late": late}
+        return run | {"reached": reached(history), "checks": self.exercised, "broken": broken, "times": times, "late": late}
 
     def report(self, history):
         faults = history.all("fault")
@@ -46,6 +62,7 @@ class Verdict:
         lines.append(f"seen to trail: {dict(Counter(view for call in history.ok('trailing') for view, _ in call.rows))}")
         lines.append(f"transactions staged: {sum(node.staged or 0 for node in history.all('node'))}")
         lines.append(f"large or impatient writes: {dict(Counter(call.error or 'done' for call in history.all('gamble')))}")
+        lines.append(f"reached: {reached(history)}")
         for promise, count in sorted(self.exercised.items()):
             broken = self.broken.get(promise, [])
             lines.append(f"row {promise:2}: {count:6} checks, {f'{len(broken)} BROKEN' if broken else 'held'}")

@@ -6,7 +6,7 @@ import traceback
 from .. import queries
 from ..client import Client
 from . import alerts, changes, crossings, deployments, files, heavy, neighbours, probes, rebuilds, refusals, streams
-from . import topics, transactions, views, writes
+from . import lake, scripted, topics, transactions, views, writes
 
 #: Each function, and the names of the clients that run it.
 CLIENTS = {
@@ -31,20 +31,26 @@ CLIENTS = {
         (1, [transactions.bank_auditor, transactions.scribbler, files.loader, files.load_watcher, alerts.scraper]),
         (1, [deployments.deployer, deployments.visitor, deployments.stagehand, deployments.grantor]),
         (1, [topics.courier, topics.listener, files.exporter]),
+        (1, [scripted.crowd_writer, scripted.graph_writer, scripted.script_reader, scripted.crowd_analyst, scripted.graph_analyst]),
+        (1, [lake.lake_reader, lake.freighter, lake.freight_watcher]),
     ]
     for function in functions
 }
 TOWER_CLIENTS = {"mason", "rebuilder", "surveyor", "tower_subscriber", "tower_receiver"}
 FEATURE_CLIENTS = {"banker", "bank_auditor", "scribbler", "loader", "load_watcher", "deployer", "visitor", "stagehand", "grantor", "courier"}
 FEATURE_CLIENTS |= {"listener", "exporter"}
+LARGE_CLIENTS = {"crowd_writer", "graph_writer", "script_reader", "crowd_analyst", "graph_analyst", "lake_reader", "freighter", "freight_watcher"}
 #: All clients together need more than a few cores, so a run takes one of these.
 MIXES = {
-    "stories": set(CLIENTS) - TOWER_CLIENTS - FEATURE_CLIENTS - {"stager", "stage_watcher"},
+    "stories": set(CLIENTS) - TOWER_CLIENTS - FEATURE_CLIENTS - LARGE_CLIENTS - {"stager", "stage_watcher"},
     "towers": TOWER_CLIENTS
     | {"stager", "stage_watcher", "gambler", "producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor"}
     | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
     "features": FEATURE_CLIENTS
     | {"producer", "bad_producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor", "scraper"}
+    | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
+    "large": LARGE_CLIENTS
+    | {"producer", "subscriber", "reader", "analyst", "replacer", "inserter", "auditor", "scraper"}
     | {"upstream_writer", "follower", "receiver", "archivist", "watcher", "prober"},
     "all": set(CLIENTS),
 }
@@ -117,6 +123,9 @@ def prepare(client):
         f"CREATE SINK all_out FROM events {upstream.source('received_events')[:-1]}, primary_key = 'id')",
         *(rebuilds.definitions(upstream) if client.run.mix in ("towers", "all") else []),
         *(transactions.DEFINITIONS + files.DEFINITIONS if client.run.mix in ("features", "all") else []),
+        *(scripted.DEFINITIONS + lake.DEFINITIONS if client.run.is_large else []),
     ]:
         call = client.insist("prepare", statement)
         assert call.ok, call
+    if client.run.is_large:
+        scripted.prepare(client)

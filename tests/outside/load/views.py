@@ -25,11 +25,11 @@ def reader(client, _=None):
     return call
 
 
-def create(client, name, query, rate="DEFAULT", background=True):
+def create(client, name, query, rate="DEFAULT", background=True, first=()):
     """Whether the view may be there. The settings that choose among ways to build it are drawn at random."""
     settings = {"background_ddl": background, "backfill_rate_limit": rate}
     settings |= {setting: client.random.choice(["on", "on", "off"]) for setting in ("seed_views", "share_indexes")}
-    statements = [f"SET {setting} = {value}" for setting, value in settings.items()]
+    statements = [*first, *(f"SET {setting} = {value}" for setting, value in settings.items())]
     statements.append(f"CREATE MATERIALIZED VIEW {name} AS {query}")
     fields = {"view": name, "background": background, "rate": rate, "expecting": ["53000"]}
     while (call := client.attempt("create", *statements, **fields)).error == "57P03":
