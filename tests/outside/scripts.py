@@ -52,6 +52,11 @@ VIEWS = {
         # These have much state, which backfill-only workers store.
         "big_groups": View(172, "SELECT id % 500000 AS g, sum(n) AS a, max(id) AS b FROM crowd GROUP BY 1", DIGEST),
         "big_pairs": View(172, "SELECT c.id AS a, o.k + o.n AS b FROM crowd c JOIN crowd o ON o.id = c.n", DIGEST),
+        "big_words": View(
+            172,
+            "SELECT md5(CAST(id % 700000 AS text)) AS word, sum(n) AS a, max(id) AS b FROM crowd GROUP BY 1",
+            f"{DIGEST}, sum(ascii(word) * b)",
+        ),
     },
     "graph": {
         "reached": View(

@@ -28,7 +28,10 @@ def create_sinks(client):
     for name, key in SINKS.items():
         options = f"connector = 'iceberg', catalog = '{client.run.catalog}', warehouse = 's3://warehouse', "
         options += f"table = 'shop.{name}', primary_key = '{key}', commit_interval = '1 second', keep_snapshots = '60'"
-        client.insist("ddl", f"CREATE SINK {name}_to_lake FROM {name} WITH ({options})", expecting=["42710"])
+        statement = f"CREATE SINK {name}_to_lake FROM {name} WITH ({options})"
+        # A view that is being replaced takes no new reader, and a lost answer leaves the name taken.
+        while client.insist("ddl", statement, expecting=["55006", "42710"]).error == "55006":
+            pass
 
 
 def as_progress(name, table):

@@ -13,6 +13,9 @@ DEFINITIONS = [
 ]
 #: A block can't wait for a view that trails for over 20 s, nor for one that is getting more levels.
 CANNOT_WAIT = ["40001", "55S02"]
+#: Not judged. It tells why a view was late.
+UNFINISHED = """SELECT name, state, rows_scanned, throttled_by, "trailing", staleness_seconds, cpu_cores
+    FROM seamline.views WHERE state <> 'ready' OR "trailing" OR error IS NOT NULL"""
 
 
 def take_step(client, script, number):
@@ -68,6 +71,7 @@ def script_reader(client, _):
     for script, names in STANDING.items():
         name = client.random.choice(names)
         read(client, script, name, name)
+    client.insist("listing", UNFINISHED)
     time.sleep(1)
 
 
@@ -80,7 +84,7 @@ def watch(client, script, kind, name, reads, promises=(17, 19)):
             return False
         time.sleep(1)
     plan = client.insist("plan", f"EXPLAIN (COSTS OFF) MATERIALIZED VIEW {name}").rows or []
-    client.recorder.note("built", kind=kind, is_spread=any("hot key" in line for [line] in plan))
+    client.recorder.note("built", kind=kind, is_spread=any("hot key" in line or ", shard)" in line for [line] in plan))
     return True
 
 
@@ -89,16 +93,17 @@ def create(client, script, kind, name, rate="DEFAULT", background=True):
     return views.create(client, name, VIEWS[script][kind].query, rate, background, settings)
 
 
-def add_view(client, number, script, rates, reads):
-    name, kind = f"{client.name}_{number}", client.random.choice(list(VIEWS[script]))
+def add_view(client, number, script, promise, rates, reads):
+    name = f"{client.name}_{number}"
+    kind = client.random.choice([kind for kind, view in VIEWS[script].items() if view.promise == promise])
     if create(client, script, kind, name, client.random.choice(rates), client.random.random() < 0.6):
         watch(client, script, kind, name, reads)
     views.drop(client, name)
 
 
 def crowd_analyst(client, number):
-    add_view(client, number, "crowd", ["DEFAULT", 200_000], reads=4)
+    add_view(client, number, "crowd", 171 + number % 2, ["DEFAULT", "DEFAULT", 200_000], reads=3)
 
 
 def graph_analyst(client, number):
-    add_view(client, number, "graph", ["DEFAULT", 50], reads=10)
+    add_view(client, number, "graph", 170, ["DEFAULT", 50], reads=10)
