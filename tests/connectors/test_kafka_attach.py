@@ -108,7 +108,9 @@ def test_the_guide_to_loading_runs(launch, tansu, tmp_path):
     tansu.create("orders", 2)
     for id, order in enumerate(orders):
         tansu.send("orders", [order | {"placed_at": str(order["placed_at"])}], id % 2, (may + id - 60) * 1000)
-    guide = (Path(__file__).parents[2] / "docs/reference/loading.md").read_text().replace("s3://lake/shop", str(tmp_path))
+    guide = (
+        (Path(__file__).parents[2] / "docs/reference/loading.md").read_text().replace("s3://lake/shop", str(tmp_path))
+    )
     # That section's examples run in test_iceberg_tables.py.
     guide = re.sub(r"(?s)## Delta Lake and Iceberg\n.*?\n## ", "", guide)
     cluster = launch(external=tmp_path)
