@@ -40,6 +40,22 @@ impl Scenario {
         Mark::StragglerRelieved.hit();
     }
 
+    /// Among workers whose uploads are all slow, one is slower still, but by too little for a comparison of single uploads to show it.
+    /// So only the times of whole commits can have it left out.
+    pub(super) fn straggle_among_the_slow(&mut self) {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let straggler = dice::pick(&workers);
+        self.await_even_shares();
+        workers.iter().for_each(|&worker| world.afflict(Trouble::SlowUploads(worker), EVER));
+        world.afflict(Trouble::Straggling(straggler), EVER);
+        self.work_for(TIMEOUT, |_| {
+            let latest = world.audit().latest().expect("a commit");
+            let is_member = |name: Name| latest.commit.members.iter().any(|member| member.name == name);
+            assert!(workers.iter().all(|&name| name == straggler || is_member(name)), "a sound worker is left out");
+        });
+        self.mend_the_slow();
+    }
+
     /// Slowness that all workers share moves nothing, and nor do pauses that leave the views on time. A worker that alone makes them
     /// late is left out, and gets its share back once it is mended.
     pub(super) fn fail_slowly(&mut self) {
