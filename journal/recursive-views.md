@@ -23,15 +23,17 @@ computes, level by level, so a step may have `DISTINCT`, a window or a subquery.
 - **Enough levels.** A fixed 128 would cost each view what the last rows below cost. So a view starts with 16, and is built again in a shadow with twice as many once three quarters are in use.
   Rows beyond the last level are an error, so the view is never silently short. `CREATE` and reads wait while that error is one that more levels will mend.
 - **Weights wrap.** Under `UNION ALL`, a cycle that doubles its rows has weights of 0 from the 64th level on, and would seem to have converged. Each level's join keeps its check for overflow, which catches that.
+  A step with a union or an unnest has [one of its own](bugs/recursion-weights-wrapped.md).
 - **Wrong guess: the last level stops a view that doesn't converge.** With a path in its rows and a cycle that branches, two views of 60 edges had filled 4 GB after a minute, and were still growing. `runtime/runaway` now refuses it.
   A first rule looked at the size of one level, and hadn't fired at 2.2 GB with 256 MiB of memory: the levels of a trailing view seem to grow all at once. It goes by their sum.
-- **Rounds.** An epoch ran all rounds of the deepest view as soon as any table that a view reads had changed. It now ends once no later round reads anything that has changed.
-  A join or a `Reduce` whose first input is empty is skipped.
+- **Rounds.** An epoch ran all rounds of the deepest view as soon as any table that a view reads had changed. It now ends once no later round has work.
+  A join or a `Reduce` whose first input is empty has none, and is skipped. Ending at the last level that has rows took a change to a chain of 50, with 128 levels and three workers,
+  from 122–163 ms of processor time to 78–100 (`dev` build, six runs each in turn; 17 with no view).
 
 ## Figures
 
 All are of the `dev` build (`opt-level = 1`), with two workers of two threads, on a machine with a load of 70 to 170, one run each. So processor times say more than wall times.
-No release build has been timed: `SEAMLINE=target/release/seamline python tests/recursion_speed.py` on a quiet machine does that.
+`tests/recursion_speed.py` gives them.
 
 | 3M rows | levels | PostgreSQL 15, s | ready, s | its processor s | one changed row, ms | its processor ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -39,6 +41,15 @@ No release build has been timed: `SEAMLINE=target/release/seamline python tests/
 | tree, 22 deep | 32 | 12.0 | 5.0 | 2.9 | 71 | 29 |
 | forest, 60 deep | 128 | 20.6 | 19.4 | 10.2 | 170 | 111 |
 | reachability among 1M nodes, with cycles | 32 | 51.5 | 5.6 | 5.0 | 39 | 46 |
+
+A release build, before the rounds ended at the last level with rows, on a machine with a load of over 100, one run:
+
+| 3M rows | PostgreSQL 15, s | ready, s | one changed row, ms | its processor ms |
+| --- | --- | --- | --- | --- |
+| tree, 7 deep | 3.9 | 1.5 | 17 | 13 |
+| tree, 22 deep | 7.5 | 1.9 | 18 | 17 |
+| forest, 60 deep | 16.1 | 5.0 | 58 | 75 |
+| reachability | 32.4 | 3.1 | 41 | 46 |
 
 The goals were three times PostgreSQL's time plus a second, which all meet, and 50 ms for a change. By processor time, that holds up to 32 levels, and **not for the forest**.
 
@@ -59,17 +70,16 @@ the earlier end of rounds shows in the last column, and the skipping of empty le
 - A level costs a round, a few flows and their small writes, however few its rows. That is what keeps deep views from 50 ms a change, and the limit at 128. Only a loop over one arrangement removes it.
 - A view that is deep from the start is built at 16, 32, 64 and 128 levels in turn. Appending levels to a running backfill would save that.
 - An epoch that changes the edges runs all of the view's rounds, and other views commit with it. That was not measured on real machines, where a round costs a round trip.
-- A view keeps its levels when its data becomes shallow again, also after a cycle that was a mistake.
+- **Catching up on a bulk change is slow.** Over 300,000 nodes, a view of reachability with 32 levels was built in 3 s. After two updates of a third of the nodes each, and a kill, a read waited 136 s for it, and was right
+  (release build, three workers, a load of over 100). The likely cause is that each level looks up all changed edges, and then what the levels before it correct.
+  Counting the waiting changes once for each level, so that the view starts again in a shadow, had not brought it back after 70 s, and was taken out.
+- A view keeps its levels when its data becomes shallow again, also after a cycle that was a mistake, and when it is replaced.
 
 ## Not tested, and risks
 
-- **`cargo test --test seeds` has not been run, and will probably fail.** Seeds 0..60 and 6500000..6500020 pass, but the latter no longer reach `SlowWorkerLeftOut`, which that test wants and which they
-  reached just once before. The likely cause is the new timing of the two changes to `runtime/round`. No row depends on those, so they can be reverted alone.
-- No other Rust test has been run either; they pass `clippy`. Of the Python tests, those of recursion (four random seeds), joins, pending totals, formats and documents have been.
-- The simulation has no recursive view and no planted mistake for one, as its model has no recursion. The two changes to `runtime/round` affect all views.
-- Sinks of a view while it gets more levels, and more than three workers. Tried once by hand, with no test: `now()` in a step, `CREATE OR REPLACE`, a restart of all nodes, and a subscriber.
-  That went on through a timely rebuild, and ended with `55S02` when the depth jumped.
+- The simulation has no recursive view. `operators::recursions`, among the engine's tests, compares random ones with the model, and catches three planted mistakes. It builds no view again with more levels.
+- Tried with no test: sinks and indexes while a view gets more levels, `TRUNCATE`, `now()` in a step, up to five workers, and kills, joins and restarts of all nodes in a rebuild.
+- A read learns that a view lacks levels from `Snapshot::unreadable`, which waits a second for the store. If that is slower, the read gets `55S02` and doesn't wait.
 - The levels' check for overflow lowers a join's limit from 2^48 rows by the number of levels, to 2^41 at the least.
-- A step that multiplies its rows by `unnest` alone, without a join, stores no level. `runaway` doesn't see it, and it trails for as long as the budgets let it.
 - Under `UNION`, of equal values that look different (`1.0` and `1.00`) in one level, a view shows the least and a read the first. `VERIFY` can report that.
 - Hot keys are not salted in a step's joins.
