@@ -261,7 +261,9 @@ def test_rows_that_double_without_a_join_of_many_to_many_are_too_many_to_count(l
 def test_recursions_that_start_from_each_other_add_their_levels_and_do_not_multiply_them(oracle):
     oracle.run(*TABLES, "INSERT INTO nodes (id) VALUES (1), (2)")
     walks = [f"r{i + 1} AS (SELECT n FROM r{i} UNION ALL SELECT n + 1 FROM r{i + 1} WHERE n < 4)" for i in range(5)]
-    oracle.same_as_read_and_view(f"WITH RECURSIVE r0 AS (SELECT id AS n FROM nodes), {', '.join(walks)} SELECT * FROM r5")
+    oracle.same_as_read_and_view(
+        f"WITH RECURSIVE r0 AS (SELECT id AS n FROM nodes), {', '.join(walks)} SELECT * FROM r5"
+    )
 
 
 def test_a_row_that_fails_in_a_step_fails_the_view_until_it_is_gone(oracle):
