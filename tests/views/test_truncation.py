@@ -17,6 +17,7 @@ VIEWS = {
     "overall": "SELECT min(n), max(label) AS label, max(price), count(*) FROM t",
     "computed": "SELECT key % 50 AS part, min(n * 2), max(n / 7::float8) FROM t WHERE id % 10 > 0 GROUP BY 1",
     "by_text": "SELECT kind, min(price), min(label) AS label FROM t GROUP BY kind",
+    "by_computed_text": "SELECT upper(kind) AS kind, max(n), sum(id::float8) FROM t GROUP BY 1",
     "top": "SELECT id, label FROM t ORDER BY n DESC NULLS LAST, id LIMIT 100",
     "ranked": "SELECT key, id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY price) AS place FROM t) it"
     " WHERE place <= 3",

@@ -20,7 +20,7 @@ use seamline_core::expr::{Compiler, Expr};
 use seamline_core::index::{Index, Supply, Truncation};
 use seamline_core::plan::{JoinKind, Ranking, SortKey};
 use seamline_core::statistics::SampledKeys;
-use seamline_core::{Catalog, Changes, RelationId};
+use seamline_core::{Catalog, Changes, RelationId, memory};
 use seamline_store::Layout;
 
 use super::lower::{Best, Lowering, Stream, Top};
@@ -71,7 +71,8 @@ pub async fn choose_truncations<F>(
             let (threads, began) = ((workers * host.threads) as f64, (host.processor_time)());
             let (rows_per_thread, sampled) = (sample.relation_rows as f64 / threads, sample.rows.len() as f64);
             if !sample.is_beyond_memory
-                && let Some(keys) = it.keys_of(sample, &read, &*host.compiler)
+                && let max_bytes = (host.tuning.output_bytes / STEP_MEMORY_SHARE) as usize
+                && let Some(Some(keys)) = memory::limited(max_bytes, || it.keys_of(sample, &read, &*host.compiler))
                 && let nanos = (host.processor_time)().saturating_sub(began).as_nanos() as f64 / sampled
                 && Truncated::can_refill(&host.tuning, rows_per_thread, nanos)
                 && it.pays(&keys, host, threads, max_rows)
@@ -113,7 +114,7 @@ impl Truncatable {
         let rows = sample.rows.project(&Vec::from_iter(places));
         let rows = self.transforms.iter().try_fold(rows, |rows, transform| match transform {
             Transform::Filter(test) => Some(rows.filter(&truth(&test.evaluate(compiler, &rows).ok()?))),
-            Transform::Project(values) if !values.iter().any(Scalar::may_widen) => {
+            Transform::Project(values) => {
                 let columns = values.iter().map(|value| value.evaluate(compiler, &rows).ok()).collect::<Option<_>>()?;
                 Some(Changes { columns, ..rows })
             }

@@ -22,9 +22,9 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, NullArray, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Decimal128Array, Int64Array, NullArray, StringArray,
 };
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use futures::future::BoxFuture;
 use seamline_core::dictionary::decode;
@@ -689,14 +689,13 @@ fn weigh<T: ArrowPrimitiveType<Native: Into<i128>>>(column: &dyn Array, weights:
 }
 
 fn weigh_terms(column: &dyn Array, weights: &[i64]) -> ArrayRef {
-    let (mut products, mut terms, mut encoded) = (BinaryBuilder::new(), Vec::new(), Vec::new());
+    let (mut products, mut ends) = (Vec::with_capacity(bytes_of(column)), vec![0]);
     for (value, &weight) in column.as_binary::<i32>().iter().zip(weights) {
-        let weigh = |(bucket, amount): terms::Term| (bucket, amount.wrapping_mul(weight.into()));
-        terms.clear();
-        terms.extend(terms::decode(value.unwrap_or_default()).map(weigh));
-        encoded.clear();
-        terms::encode(&mut terms, &mut encoded);
-        products.append_value(&encoded);
+        // The buckets rise already.
+        for (bucket, amount) in terms::decode(value.unwrap_or_default()) {
+            terms::append((bucket, amount.wrapping_mul(weight.into())), &mut products);
+        }
+        ends.push(products.len() as i32);
     }
-    Arc::new(products.finish())
+    Arc::new(BinaryArray::new(OffsetBuffer::new(ends.into()), products.into(), None))
 }

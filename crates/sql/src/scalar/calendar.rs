@@ -117,6 +117,11 @@ impl Calendar {
                 Ok(if field.name == "epoch" { epoch() } else { field.as_float(part) })
             }),
             (Self::Extract, Type::Interval) => extract_all(rows, extract_from_interval),
+            (Self::Extract, _)
+                if matches!(rows.1, Type::Decimal { .. }) && constant_unit(rows) == Some(Unit::Micros(HOUR)) =>
+            {
+                Rows(&rows.0[1..], rows.1).map_all(|at: i64| i128::from(at.rem_euclid(DAY) / HOUR))
+            }
             (Self::Extract, _) => extract_all(rows, |at, field| extract(first, at, field)),
             (Self::MakeDate, _) => rows.map3(|year, month, day| checked_date(make_day([year, month, day])?)),
             (Self::MakeTimestamp, _) => {
@@ -210,7 +215,7 @@ fn convert_zone<'a>(rows: Rows<'a>) -> Result<ArrayRef> {
 }
 
 /// The length of a unit, in months or else in microseconds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Unit {
     Months(i32),
     Micros(i64),
@@ -234,14 +239,19 @@ fn unknown_unit(name: &str, ty: Type) -> Error {
     SqlState::INVALID_ARGUMENT.error(format!("unit \"{name}\" not recognized for type {ty}"))
 }
 
+/// The unit that the first argument names, if that is a constant.
+fn constant_unit(rows: Rows) -> Option<Unit> {
+    let names = rows.0[0].as_string::<i32>();
+    (names.len() == 1 && names.is_valid(0)).then(|| unit(names.value(0)))?
+}
+
 fn truncate_all(rows: Rows) -> Result<ArrayRef> {
     /// With its divisor known, the loop needs no division.
     fn floor<const UNIT: i64>(Rows(arguments, ty): Rows) -> Result<ArrayRef> {
         let floors = natives::<i64>(&arguments[1]).iter().map(|at| at.wrapping_sub(at.rem_euclid(UNIT))).collect();
         from_natives::<i64>(ty, floors, arguments[1].nulls().cloned())
     }
-    let names = rows.0[0].as_string::<i32>();
-    match (names.len() == 1 && names.is_valid(0)).then(|| unit(names.value(0))).flatten() {
+    match constant_unit(rows) {
         Some(Unit::Micros(DAY)) => floor::<DAY>(rows),
         Some(Unit::Micros(HOUR)) => floor::<HOUR>(rows),
         Some(Unit::Micros(MINUTE)) => floor::<MINUTE>(rows),
@@ -344,16 +354,17 @@ fn clock_field(unit: i64, micros: i64) -> Scaled {
 }
 
 fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Scaled> {
+    match *unit {
+        Some(Unit::Micros(unit @ ..DAY)) if ty != Type::Date => return Ok(clock_field(unit, at.rem_euclid(DAY))),
+        Some(Unit::Micros(..DAY)) => return Err(unsupported(format!("unit \"{field}\" for type date"))),
+        _ => {}
+    }
     let date = date_of(at);
     // There is no year 0, nor a century 0.
     let counted = |year: i32, years: i32| if year > 0 { (year + years - 1) / years } else { -((years - year) / years) };
     let whole: i64 = match (*unit, field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => date.day().into(),
-        (Some(Unit::Micros(WEEK)), _) => date.iso_week().week().into(),
-        (Some(Unit::Micros(_)), _) if ty == Type::Date => {
-            return Err(unsupported(format!("unit \"{field}\" for type date")));
-        }
-        (Some(Unit::Micros(unit)), _) => return Ok(clock_field(unit, at.rem_euclid(DAY))),
+        (Some(Unit::Micros(_)), _) => date.iso_week().week().into(),
         (Some(Unit::Months(months @ (1 | 3))), _) => (date.month0() / months as u32 + 1).into(),
         (Some(Unit::Months(120)), _) => date.year().div_euclid(10).into(),
         (Some(Unit::Months(months)), _) => counted(date.year(), months / 12).into(),
@@ -370,6 +381,13 @@ fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Sca
         _ => return Err(unknown_unit(field, ty)),
     };
     Ok(scaled(whole, 0))
+}
+
+/// Whether this field of a timestamp follows from its day alone.
+pub(super) fn is_of_day(name: &str) -> bool {
+    let Field { name, unit } = Field::named(name);
+    matches!(unit, Some(Unit::Months(_) | Unit::Micros(DAY | WEEK)))
+        || ["dow", "isodow", "doy", "isoyear"].contains(&&*name)
 }
 
 /// Whether `extract` has this field for values of type `ty`. It then has it for all of them.

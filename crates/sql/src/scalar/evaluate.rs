@@ -19,8 +19,11 @@ use seamline_core::take::take;
 use seamline_core::{Result, SqlState};
 
 use super::compare::compare;
-use super::sums::{numerics_to_terms, small_numerics_to_terms};
-use super::{Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, packed, position};
+use super::sums::{numerics_to_terms, small_numerics_to_terms, wide_numerics_to_terms};
+use super::{
+    Arithmetic, Calendar, Comparison, Function, Math, Node, Scalar, Strings, Sums, cast, days, members, packed,
+    position,
+};
 use crate::error::DATA_EXCEPTION;
 use crate::value::letters::Ctype;
 use crate::value::rows::{self, Input, Output, Rows};
@@ -187,10 +190,23 @@ impl Scalar {
                 Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
             }
             Function::Sums(Sums::ToTerms) if arguments[0].ty == Type::Numeric => {
+                let is_quotient = matches!(arguments[0].node, Node::Call(Function::Arithmetic(Arithmetic::Divide), _));
                 match arguments[0].small_numerics(columns, rows) {
                     Some(small) => small_numerics_to_terms(small),
+                    None if is_quotient && let Some(wide) = arguments[0].wide_numerics(columns, rows) => {
+                        wide_numerics_to_terms(wide)
+                    }
                     None => numerics_to_terms(arguments[0].numerics(columns, rows)?),
                 }
+            }
+            Function::Compare(comparison)
+                if let Some(holds) =
+                    Self::compare_numerics(comparison, [&arguments[0], &arguments[1]], columns, rows) =>
+            {
+                Ok(holds)
+            }
+            Function::Documents(_) if let Some((document, keys)) = self.as_member_chain() => {
+                members::follow(&document.run(columns, rows)?, &keys, self.ty)
             }
             // The key of a double only makes its two zeros alike, which no other constant can tell apart.
             Function::Compare(comparison)
@@ -228,7 +244,15 @@ impl Scalar {
                 }
                 // The field of `extract` comes first, and the type of its value decides.
                 let decisive = usize::from(function == Function::Calendar(Calendar::Extract));
-                apply(function, arguments[decisive].ty, Rows(&values, self.ty))
+                let call = |values: &[ArrayRef]| apply(function, arguments[decisive].ty, Rows(values, self.ty));
+                let by_day = self.argument_read_by_day().and_then(|place| {
+                    days::by_day(&values[place], arguments[place].ty, |midnights| {
+                        let mut values = values.clone();
+                        values[place] = midnights;
+                        call(&values).ok()
+                    })
+                });
+                by_day.map_or_else(|| call(&values), Ok)
             }
         }
     }

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison;
 use memchr::memmem;
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
 use crate::error::{INVALID_ESCAPE, INVALID_USE_OF_ESCAPE};
-use crate::value::rows::{Operand, Rows};
+use crate::value::rows::{Operand, Rows, string_bytes};
 
 pub fn like(rows: Rows) -> Result<ArrayRef> {
     let patterns = rows.0[1].as_string::<i32>();
     let constant = (patterns.len() == 1 && patterns.is_valid(0)).then(|| patterns.value(0));
     let Some(pattern) = constant.filter(|pattern| !pattern.contains(['_', '\\'])) else { return rows.map2(matches) };
     match Vec::from_iter(pattern.splitn(9, '%'))[..] {
+        ["", part, ""] if !part.is_empty() => Ok(Arc::new(contains(rows.0[0].as_string(), part.as_bytes()))),
         // Arrow has a kernel for each of these shapes. For others it would compile a regular expression.
         [_] | [_, ""] | ["", _] | ["", _, ""] => {
             Ok(Arc::new(comparison::like(&Operand(&rows.0[0]), &Operand(&rows.0[1]))?))
@@ -31,6 +33,21 @@ pub fn like(rows: Rows) -> Result<ArrayRef> {
         }
         _ => rows.map2(matches),
     }
+}
+
+/// Which of `texts` contain `part`. They lie end to end, so one search with wide vectors runs through all that don't.
+fn contains(texts: &StringArray, part: &[u8]) -> BooleanArray {
+    let (ends, finder) = (texts.value_offsets(), memmem::Finder::new(part));
+    let (bytes, mut holds, mut row) = (&texts.value_data()[..ends[texts.len()] as usize], vec![false; texts.len()], 0);
+    checkpoint(string_bytes(texts));
+    while let Some(start) = finder.find(&bytes[ends[row] as usize..]).map(|at| ends[row] as usize + at) {
+        checkpoint(part.len());
+        row += ends[row + 1..].iter().take_while(|&&end| end as usize <= start).count();
+        // If the first match runs on into the next text, so does any later one that begins in this text.
+        holds[row] = start + part.len() <= ends[row + 1] as usize;
+        row += 1;
+    }
+    BooleanArray::new(BooleanBuffer::collect_bool(holds.len(), |row| holds[row]), texts.nulls().cloned())
 }
 
 /// Whether matching against this pattern may fail.

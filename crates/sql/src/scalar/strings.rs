@@ -1,6 +1,9 @@
 //! Functions of text, in the `C` collation: only ASCII letters have a case, and positions count characters from 1.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::buffer::OffsetBuffer;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
@@ -8,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::like;
 use crate::error::{LIMIT_EXCEEDED, SUBSTRING_ERROR};
 use crate::value::Type;
-use crate::value::rows::{Rows, check_value, reader};
+use crate::value::rows::{Rows, check_column, check_value, reader, string_bytes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Strings {
@@ -125,12 +128,8 @@ impl Strings {
             }),
             Self::Length => rows.map(|text| Ok(length(text) as i32)),
             Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),
-            Self::Lower => rows.texts(reader(&rows.0[0]), |text: &str, out| {
-                out.extend(text.bytes().map(|byte| byte.to_ascii_lowercase()))
-            }),
-            Self::Upper => rows.texts(reader(&rows.0[0]), |text: &str, out| {
-                out.extend(text.bytes().map(|byte| byte.to_ascii_uppercase()))
-            }),
+            Self::Lower => map_bytes(rows.0[0].as_string(), <[u8]>::to_ascii_lowercase),
+            Self::Upper => map_bytes(rows.0[0].as_string(), <[u8]>::to_ascii_uppercase),
             Self::Initcap => rows.map(|text: &str| {
                 let in_word = [false].into_iter().chain(text.chars().map(|c| c.is_ascii_alphanumeric()));
                 let cased =
@@ -205,11 +204,26 @@ impl Strings {
     }
 }
 
+/// Changes the bytes of all `texts` in one pass, which keeps each in its place.
+fn map_bytes(texts: &StringArray, map: impl Fn(&[u8]) -> Vec<u8>) -> Result<ArrayRef> {
+    texts.iter().flatten().try_for_each(|text| check_value(0, text.len()))?;
+    let (first, len) = (texts.value_offsets()[0], string_bytes(texts));
+    check_column(len)?;
+    let ends = OffsetBuffer::new(texts.value_offsets().iter().map(|end| end - first).collect());
+    Ok(Arc::new(StringArray::new(
+        ends,
+        map(&texts.value_data()[first as usize..][..len]).into(),
+        texts.nulls().cloned(),
+    )))
+}
+
 fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Result<&'a str> {
     let skipped = (field.unsigned_abs() as usize).saturating_sub(1);
     let part = match field {
         0 => return Err(SqlState::INVALID_ARGUMENT.error("field position must not be zero")),
         _ if separator.is_empty() => (skipped == 0).then_some(text),
+        // A search for one character needs no tables.
+        1.. if let [byte] = *separator.as_bytes() => text.split(char::from(byte)).nth(skipped),
         1.. => text.split(separator).nth(skipped),
         _ => text.matches(separator).count().checked_sub(skipped).and_then(|at| text.split(separator).nth(at)),
     };

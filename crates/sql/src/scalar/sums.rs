@@ -21,7 +21,7 @@ use super::arithmetic::check_float;
 use super::{pairs, sketch};
 use crate::error::LIMIT_EXCEEDED;
 use crate::value::rows::{Input, Rows, decimals_fit, length, reader, write_bytes};
-use crate::value::{Interval, Numeric, Rounding, SmallNumeric, Type, power_of_ten};
+use crate::value::{Interval, Numeric, POWERS, Rounding, SmallNumeric, Type, WideNumeric, power_of_ten};
 
 /// The powers of two that share a bucket. With 53 bits of mantissa, an amount then has at most 64.
 const BUCKET_BITS: i32 = 12;
@@ -173,6 +173,38 @@ pub(super) fn small_numerics_to_terms(values: Vec<Option<SmallNumeric>>) -> Resu
     })
 }
 
+/// The same for quotients.
+pub(super) fn wide_numerics_to_terms(values: Vec<Option<WideNumeric>>) -> Result<ArrayRef> {
+    write_bytes::<BinaryType, _>(values.into_iter().map(Ok), |value, out| {
+        match wide_terms(value) {
+            Some(all) => all.into_iter().for_each(|term| terms::append(term, out)),
+            None => {
+                let mut all = Vec::new();
+                large_terms(value.0.into(), value.1, &mut all);
+                terms::encode(&mut all, out);
+            }
+        }
+        Ok(())
+    })
+}
+
+/// The terms of a numeric, without big integers, if its whole part is within one bucket and its fraction within two. Most are.
+#[inline]
+fn wide_terms((digits, scale): WideNumeric) -> Option<[Term; 4]> {
+    let power = |exponent: u32| POWERS[exponent as usize] as i128;
+    let spare = (2 * BUCKET_DIGITS).checked_sub(scale)?;
+    let whole = Some(digits / power(scale)).filter(|whole| whole.unsigned_abs() < POWERS[BUCKET_DIGITS as usize])?;
+    let fraction = digits - whole * power(scale);
+    let (first, second) = match scale.checked_sub(BUCKET_DIGITS) {
+        Some(more) => {
+            let first = fraction / power(more);
+            (first, (fraction - first * power(more)) * power(spare))
+        }
+        None => (fraction * power(BUCKET_DIGITS - scale), 0),
+    };
+    Some([(-2, second), (-1, first), (0, whole), (SCALES + scale as i32, 1)])
+}
+
 fn values<'a, A: Input<'a>>(rows: Rows<'a>) -> impl Iterator<Item = Option<A>> {
     (0..rows.0[0].len()).map(reader(&rows.0[0]))
 }
@@ -218,16 +250,14 @@ fn product_terms(a: f64, b: f64) -> [Term; 2] {
 
 fn numeric_terms(value: Numeric, terms: &mut Vec<Term>) {
     let Numeric::Finite(value, scale) = value else { return terms.push(float_term(value.sign())) };
-    let fraction_buckets = scale.div_ceil(BUCKET_DIGITS);
-    // Most values are a whole part and a fraction, each within one bucket. Those need no big integers.
-    if let (1, Ok(value)) = (fraction_buckets, i128::try_from(&value))
-        && let (unit, base) = (10i128.pow(scale), 10i128.pow(BUCKET_DIGITS))
-        && let whole = value / unit
-        && whole.abs() < base
-    {
-        let fraction = (value - whole * unit) * 10i128.pow(BUCKET_DIGITS - scale);
-        return terms.extend([(-1, fraction), (0, whole), (SCALES + scale as i32, 1)]);
+    match i128::try_from(&value).ok().and_then(|digits| wide_terms((digits, scale))) {
+        Some(all) => terms.extend(all),
+        None => large_terms(value, scale, terms),
     }
+}
+
+fn large_terms(value: IBig, scale: u32, terms: &mut Vec<Term>) {
+    let fraction_buckets = scale.div_ceil(BUCKET_DIGITS);
     let (mut rest, base) =
         (value * power_of_ten(fraction_buckets * BUCKET_DIGITS - scale), power_of_ten(BUCKET_DIGITS));
     while !rest.is_zero() {

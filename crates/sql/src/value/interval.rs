@@ -38,8 +38,12 @@ impl Interval {
         Self { micros: ((i128::from_be_bytes(*span) ^ i128::MIN) - whole.span()) as i64, ..whole }
     }
 
-    pub(crate) fn encode(self) -> Vec<u8> {
-        [&(self.span() ^ i128::MIN).to_be_bytes()[..], &self.months.to_be_bytes(), &self.days.to_be_bytes()].concat()
+    pub(crate) fn encode(self) -> [u8; size_of::<i128>() + Self::SUFFIX_BYTES] {
+        let mut bytes = [0; _];
+        bytes[..16].copy_from_slice(&(self.span() ^ i128::MIN).to_be_bytes());
+        bytes[16..20].copy_from_slice(&self.months.to_be_bytes());
+        bytes[20..].copy_from_slice(&self.days.to_be_bytes());
+        bytes
     }
 
     pub(crate) fn span(self) -> i128 {

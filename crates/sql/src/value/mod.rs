@@ -34,8 +34,8 @@ pub use self::foreign::Foreign;
 pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, numeric_as_decimal, power_of_ten};
-pub use self::scales::Rounding;
-pub use self::small_numeric::SmallNumeric;
+pub use self::scales::{POWERS, Rounding};
+pub use self::small_numeric::{SmallNumeric, WideNumeric};
 pub use self::text::{parse_boolean, parse_char, parse_hex, print_char};
 use crate::error::unsupported;
 

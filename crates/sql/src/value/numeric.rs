@@ -216,6 +216,18 @@ impl Numeric {
         Self::decode(&[key, &(MAX_SCALE as u16).to_be_bytes()].concat())
     }
 
+    /// The same, if it is small, at the least scale that shows all its digits.
+    pub fn small_from_key(key: &[u8]) -> Option<SmallNumeric> {
+        let scale = match *key {
+            [sign @ (NEGATIVE | POSITIVE), a, b, c, d, ref digits @ .., _] => {
+                let exponent = i32::from_be_bytes([a, b, c, d]) ^ i32::MIN ^ -i32::from(sign == NEGATIVE);
+                u16::try_from((digits.len() as i32 - exponent).max(0)).ok()?
+            }
+            _ => 0,
+        };
+        Self::decode_small(&[key, &scale.to_be_bytes()].concat())
+    }
+
     /// Like [`Self::decode`], if it is small.
     #[inline]
     pub fn decode_small(bytes: &[u8]) -> Option<SmallNumeric> {

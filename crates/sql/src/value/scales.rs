@@ -5,7 +5,7 @@ const SIGNIFICANT_DIGITS: i64 = 16;
 const MAX_INEXACT_SCALE: i64 = 1000;
 
 /// All the powers of ten that fit.
-pub(super) const POWERS: [u128; 39] = {
+pub const POWERS: [u128; 39] = {
     let (mut powers, mut exponent) = ([1; _], 1);
     while exponent < powers.len() {
         powers[exponent] = powers[exponent - 1] * 10;

@@ -1,5 +1,7 @@
 //! The numerics whose digits fit in 64 bits, as nearly all do. An operation gives `None` where it takes a big integer.
 
+use std::cmp::Ordering;
+
 use super::scales::{POWERS, Rounding, quotient_scale};
 
 /// The most digits after the point.
@@ -19,6 +21,9 @@ fn divide(magnitude: u128, divisor: u128, is_negative: bool, rounding: Rounding)
     let rounded = i128::try_from(quotient + u128::from(is_away)).ok()?;
     Some(if is_negative { -rounded } else { rounded })
 }
+
+/// The digits of a numeric that fit in 128 bits, and how many of them follow the point.
+pub type WideNumeric = (i128, u32);
 
 /// An integer, and how many of its digits follow the point.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,7 +82,7 @@ impl SmallNumeric {
 
     /// The number with these `digits`, of which `scale` follow the point, to so many `places`.
     #[inline]
-    pub fn rounded((digits, scale): (i128, u32), places: u8, rounding: Rounding) -> Option<Self> {
+    pub fn rounded((digits, scale): WideNumeric, places: u8, rounding: Rounding) -> Option<Self> {
         let unit = *POWERS.get(scale.abs_diff(places.into()) as usize)?;
         match scale > places.into() {
             true => Self::new(divide(digits.unsigned_abs(), unit, digits < 0, rounding)?, places),
@@ -87,8 +92,18 @@ impl SmallNumeric {
 
     /// Its digits and its scale, as a [quotient](Self::checked_div) has them.
     #[inline]
-    pub fn widened(self) -> (i128, u32) {
+    pub fn widened(self) -> WideNumeric {
         (self.digits.into(), self.scale.into())
+    }
+
+    /// The order of two wide numerics, unless one of them doesn't fit at the other's scale.
+    #[inline]
+    pub fn wide_order(a: WideNumeric, b: WideNumeric) -> Option<Ordering> {
+        let aligned = |(digits, scale): WideNumeric| {
+            let magnitude = POWERS.get((a.1.max(b.1) - scale) as usize)?.checked_mul(digits.unsigned_abs())?;
+            Some(i128::try_from(magnitude).ok()? * digits.signum())
+        };
+        Some(aligned(a)?.cmp(&aligned(b)?))
     }
 
     pub fn scale(self) -> u8 {
@@ -126,7 +141,7 @@ impl SmallNumeric {
 
     /// The digits and the scale of a quotient, which is seldom small itself.
     #[inline]
-    pub fn checked_div(self, other: Self) -> Option<(i128, u32)> {
+    pub fn checked_div(self, other: Self) -> Option<WideNumeric> {
         let divisor = Some(other.digits.unsigned_abs()).filter(|&divisor| divisor > 0)?;
         let scale = quotient_scale(self.leading(), other.leading(), self.scale.max(other.scale).into());
         let places = (scale + u32::from(other.scale)).checked_sub(self.scale.into())?;

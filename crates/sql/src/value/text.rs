@@ -210,6 +210,10 @@ fn trim(text: &str) -> &str {
 }
 
 pub fn parse_boolean(text: &str) -> Result<bool> {
+    // JSON spells them so, and that needs no copy in lower case.
+    if text == "true" || text == "false" {
+        return Ok(text == "true");
+    }
     match text.trim_ascii().to_ascii_lowercase().as_str() {
         "t" | "tr" | "tru" | "true" | "y" | "ye" | "yes" | "on" | "1" => Ok(true),
         "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Ok(false),

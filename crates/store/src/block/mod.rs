@@ -281,7 +281,13 @@ impl Block {
         match partition.cmp(&bound.partition()) {
             Ordering::Less => rows.end,
             Ordering::Equal if !bound.is_start() && !rows.is_empty() => {
-                match order.first().and_then(|&by| self.column(by).side_of(bound)) {
+                let side = |column: Column| {
+                    let string_is = |row, side| bound.side_of_string(&column, row).filter(|own| *own == side);
+                    let by_strings =
+                        || string_is(rows.start, Ordering::Greater).or_else(|| string_is(rows.end - 1, Ordering::Less));
+                    column.side_of(bound).or_else(by_strings)
+                };
+                match order.first().and_then(|&by| side(self.column(by))) {
                     Some(Ordering::Less) => rows.end,
                     Some(_) => rows.start,
                     None if last_key().successor() <= *bound => rows.end,

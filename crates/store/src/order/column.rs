@@ -306,17 +306,12 @@ impl<'a> Column<'a> {
             }
             (Values::F64(bits), _) => self.fold(hashes, |hash, row| mix(hash, float_order(bits[row]) as u64)),
             (values, Some(_)) => self.fold(hashes, |hash, row| mix(hash, values.integer(row) as u64)),
-            (values, None) => self.fold(hashes, |hash, row| {
-                let mut rest = values.bytes(row);
-                let mut hash = hash ^ (rest.len() as u64).rotate_right(8);
-                loop {
-                    if let Some((front, back)) = ends(rest) {
-                        return mix(hash ^ back.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32), front);
-                    }
-                    let (word, tail) = rest.split_first_chunk().expect("a long string");
-                    (hash, rest) = (mix(hash, u64::from_le_bytes(*word)), tail);
+            _ if let Some((offsets, buffer)) = self.adjacent_strings() => {
+                for (hash, ends) in hashes.iter_mut().zip(offsets.windows(2)) {
+                    *hash = mix_string(*hash, &buffer[ends[0] as usize..ends[1] as usize]);
                 }
-            }),
+            }
+            (values, None) => self.fold(hashes, |hash, row| mix_string(hash, values.bytes(row))),
         }
     }
 
@@ -384,6 +379,16 @@ fn ends(string: &[u8]) -> Option<(u64, u64)> {
         }
         _ => return None,
     })
+}
+
+#[inline(always)]
+fn mix_string(hash: u64, mut rest: &[u8]) -> u64 {
+    let mut hash = hash ^ (rest.len() as u64).rotate_right(8);
+    while let Some((word, tail)) = rest.split_first_chunk().filter(|_| rest.len() > 16) {
+        (hash, rest) = (mix(hash, u64::from_le_bytes(*word)), tail);
+    }
+    let (front, back) = ends(rest).expect("16 bytes at most");
+    mix(hash ^ back.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32), front)
 }
 
 #[inline]

@@ -3,6 +3,7 @@
 //! A key is the partition in two bytes, then any number of leading columns. No column's encoding is a prefix of
 //! another value's, so a shorter key sorts just before all the rows that begin with it.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
 
@@ -178,6 +179,18 @@ impl Key {
         let width = column.width.map(encoded_width).filter(|_| column.nulls.is_none() && !column.descending)?;
         let [VALUE, bytes @ ..] = self.0.front().get(2..3 + width)? else { return None };
         Some(integer_of(bytes.iter().copied()))
+    }
+
+    /// On which side of it a `row` of the same partition lies, if the first bytes of that row's first column show that, and that
+    /// column is of plain rising strings. They mostly do, which spares writing the row's key.
+    #[inline]
+    pub(crate) fn side_of_string(&self, column: &Column, row: usize) -> Option<Ordering> {
+        const FIRST_BYTES: usize = 64;
+        let is_plain = column.width.is_none() && column.nulls.is_none() && !column.descending;
+        let [_, _, VALUE, own @ ..] = Some(self.0.front()).filter(|_| is_plain)? else { return None };
+        // Up to its first zero, a string is written as it is.
+        let mut pairs = column.values.bytes(row).iter().zip(own).take(FIRST_BYTES).take_while(|(_, own)| **own != 0);
+        pairs.find(|(theirs, own)| theirs != own).map(|(theirs, own)| theirs.cmp(own))
     }
 
     /// Makes it the place of a `row` by these `columns`, cut to `max_bytes`, which are two at least.

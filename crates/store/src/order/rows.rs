@@ -43,7 +43,11 @@ impl<'a> Columns<'a> {
                 let mut key = Key::default();
                 // Writing a row's key is slow, and its first column mostly decides.
                 let first = self.0.first().and_then(|column| Some((column, bound.first_integer(column)?)));
-                let mut is_below = |row| match first.map(|(column, value)| column.values.integer(row).cmp(&value)) {
+                let by_first = |row| match first {
+                    Some((column, value)) => Some(column.values.integer(row).cmp(&value)),
+                    None => bound.side_of_string(self.0.first()?, row),
+                };
+                let mut is_below = |row| match by_first(row) {
                     Some(order) if order.is_ne() => order.is_lt(),
                     _ => {
                         key.write(partition, &self.0, row, bound.len());

@@ -5,6 +5,7 @@ use std::ops::Range;
 use arrow::datatypes::ArrowNativeType;
 use serde::{Deserialize, Serialize};
 
+use super::Prefix;
 use super::integers::{Integers, Plane};
 use super::places::Places;
 
@@ -92,6 +93,17 @@ impl<'a> Strings<'a> {
     #[inline(always)]
     pub fn get(&self, row: usize) -> &'a [u8] {
         &self.block[self.place(row)]
+    }
+
+    /// The strings of some rows, each with the rest of the block after it.
+    pub fn prefixes(&self, rows: Range<usize>) -> Vec<Prefix<'a>> {
+        let prefix = |place: Range<usize>| Prefix { buffer: &self.block[place.start..], len: place.len() };
+        if self.codes.is_some() {
+            return rows.map(|row| prefix(self.place(row))).collect();
+        }
+        let mut ends = vec![0; rows.len() + 1];
+        self.offsets.unpack(rows.start, &mut ends, |end| end as usize);
+        ends.windows(2).map(|ends| prefix(ends[0]..ends[1])).collect()
     }
 
     /// Has the processor start to fetch where the strings of some rows lie.

@@ -12,7 +12,7 @@ use std::ops::Range;
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
-use super::intersect::{merge, pair};
+use super::intersect::{merge, merge_strings, pair};
 use crate::order::{Column, Columns, Values, compare_strings, gallop};
 use crate::packed::Strings;
 use crate::{Block, Layout, Sorted};
@@ -151,6 +151,19 @@ impl<'a> Probes<'a> {
                 }
                 let (ours, theirs) = (Vec::from_iter(rows.clone().map(ours)), Vec::from_iter(keys.clone().map(theirs)));
                 merge((&theirs, keys.start), (&ours, rows.start), found);
+            }
+            _ if let ([Column { values: Values::PackedStrings(ours), nulls: None, .. }], [theirs]) =
+                (&ours.0[..], &self.columns.0[..])
+                && !has_nulls =>
+            {
+                let is_merged = are_even && {
+                    let (ours, theirs) =
+                        (ours.prefixes(rows.clone()), theirs.map_strings(keys.clone(), |string| string));
+                    merge_strings((&theirs, keys.start), (&ours, rows.start), found)
+                };
+                if !is_merged {
+                    intersect(keys, rows, |row, key| compare_strings(ours.get(row), theirs.values.bytes(key)), found);
+                }
             }
             _ => intersect(keys, rows, |row, key| ours.compare(row, &self.columns, key), found),
         }

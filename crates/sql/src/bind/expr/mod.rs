@@ -4,6 +4,7 @@ pub mod aggregate;
 pub mod array;
 pub mod call;
 pub mod catalog;
+mod choices;
 pub mod coerce;
 pub mod folds;
 pub mod function;

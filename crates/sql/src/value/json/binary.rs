@@ -56,6 +56,22 @@ pub(super) fn key_order(a: &[u8], b: &[u8]) -> Ordering {
     a.len().cmp(&b.len()).then_with(|| a.iter().cmp(b))
 }
 
+/// Whether two keys are equal. Those of 2 to 16 bytes, as nearly all are, take two comparisons of words.
+#[inline(always)]
+fn are_same_bytes(a: &[u8], b: &[u8]) -> bool {
+    #[inline(always)]
+    fn have_same_ends<const SIZE: usize>(a: &[u8], b: &[u8]) -> bool {
+        (a.first_chunk::<SIZE>() == b.first_chunk()) & (a.last_chunk::<SIZE>() == b.last_chunk())
+    }
+    a.len() == b.len()
+        && match b.len() {
+            2..4 => have_same_ends::<2>(a, b),
+            4..8 => have_same_ends::<4>(a, b),
+            8..=16 => have_same_ends::<8>(a, b),
+            _ => a == b,
+        }
+}
+
 impl<'a> Jsonb<'a> {
     #[inline]
     fn index(self) -> Parts<'a> {
@@ -68,6 +84,46 @@ impl<'a> Jsonb<'a> {
     /// The text of a scalar.
     pub fn text(self) -> &'a str {
         str::from_utf8(&self.0[1..]).expect("a stored jsonb")
+    }
+
+    /// The same, as bytes, which are not checked.
+    #[inline]
+    pub fn text_bytes(self) -> &'a [u8] {
+        &self.0[1..]
+    }
+
+    /// [`Document::member_near`], which can't fail for this type.
+    #[inline]
+    pub fn find_member(self, key: &[u8], guess: &mut usize) -> Option<Self> {
+        /// The first byte of an object of under 256 bytes, as most are.
+        const SMALL_OBJECT: u8 = Kind::Object as u8 | 1 << 4;
+        if let [SMALL_OBJECT, count, rest @ ..] = self.0
+            && let (ends, bytes) = rest.split_at((*count).into())
+            && let parts = (Parts { width: 1, count: ends.len(), ends, bytes })
+            && *guess < parts.count / 2
+            && are_same_bytes(parts.get(*guess).text_bytes(), key)
+        {
+            return Some(parts.get(parts.count / 2 + *guess));
+        }
+        self.search(key, guess)
+    }
+
+    fn search(self, key: &[u8], guess: &mut usize) -> Option<Self> {
+        let parts = self.index();
+        let (mut low, mut high) = (0, if self.kind() == Kind::Object { parts.count / 2 } else { 0 });
+        let mut middle = if *guess < high { *guess } else { high / 2 };
+        while low < high {
+            match key_order(parts.get(middle).text_bytes(), key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Greater => high = middle,
+                Ordering::Equal => {
+                    *guess = middle;
+                    return Some(parts.get(parts.count / 2 + middle));
+                }
+            }
+            middle = (low + high) / 2;
+        }
+        None
     }
 
     /// The stored form of a string.
@@ -163,21 +219,7 @@ impl<'a> Document<'a> for Jsonb<'a> {
 
     #[inline]
     fn member_near(self, key: &str, guess: &mut usize) -> Result<Option<Self>> {
-        let parts = self.index();
-        let (mut low, mut high) = (0, if self.kind() == Kind::Object { parts.count / 2 } else { 0 });
-        let mut middle = if *guess < high { *guess } else { high / 2 };
-        while low < high {
-            match key_order(&parts.get(middle).0[1..], key.as_bytes()) {
-                Ordering::Less => low = middle + 1,
-                Ordering::Greater => high = middle,
-                Ordering::Equal => {
-                    *guess = middle;
-                    return Ok(Some(parts.get(parts.count / 2 + middle)));
-                }
-            }
-            middle = (low + high) / 2;
-        }
-        Ok(None)
+        Ok(self.find_member(key.as_bytes(), guess))
     }
 
     fn element(self, place: i32) -> Option<Self> {

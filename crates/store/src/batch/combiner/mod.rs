@@ -18,11 +18,14 @@ use seamline_core::{Changes, dictionary};
 pub(crate) use self::keys::KeyNumbers;
 use self::term_totals::TermTotals;
 use crate::Layout;
+use crate::packed::prefetch;
 
 /// The most rows that are added at a time.
 const CHUNK_ROWS: usize = 2048;
 /// About the bytes of their groups' totals, which thus stay in the CPU's first cache from one column to the next.
 const CHUNK_BYTES: usize = 16 << 10;
+/// Totals of more bytes than this are unlikely to be in the CPU's second cache.
+const CACHED_BYTES: usize = 256 << 10;
 /// About what the tables take for each group, in bytes, beside its key and its sums.
 const GROUP_BYTES: usize = 32;
 /// Up to so many groups, each is added up in several lanes at once.
@@ -107,8 +110,13 @@ impl Combiner {
         }
         let (totals, stride) = (&mut self.totals[..], self.stride);
         let chunk_rows = (CHUNK_BYTES / (stride * size_of::<u64>())).clamp(CHUNK_ROWS / 16, CHUNK_ROWS);
+        // The first loop below would fetch only the first cache line of each group's totals.
+        let is_beyond_cache = size_of_val(totals) > CACHED_BYTES && stride > 1;
         for (start, groups) in (0..).step_by(chunk_rows).zip(groups.chunks(chunk_rows)) {
             let (places, weights) = (|| groups.iter().map(|&group| group as usize * stride), &changes.weights[start..]);
+            if is_beyond_cache {
+                places().for_each(|place| prefetch(&totals[place..place + stride]));
+            }
             for (place, &weight) in places().zip(weights) {
                 totals[place] = totals[place].wrapping_add_signed(weight);
             }
