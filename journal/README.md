@@ -38,6 +38,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [waiting-for-a-view](waiting-for-a-view.md) | combined shipments, steps during epochs, and data epochs spaced by their work |
 | [backfill-costs](backfill-costs.md) | the processor time of sorting, packing and merging in a backfill |
 | [ready-beside-duckdb](ready-beside-duckdb.md) | each suite's time to ready; a pool of blocks for small workers; no large broadcasts by keys of text |
+| [analysts-views](analysts-views.md) | two untuned schemas; kernels for JSON paths, quotients, days and keys of text |
 | [explain](explain.md) | what a view will cost, before it is built |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
