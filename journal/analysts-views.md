@@ -30,6 +30,16 @@ A search for one character in `split_part` showed none either (0.80 and 0.78).
 
 A join of four tables took 1.41 before and 2.20 after. Its plan varies with the planner's sample, and those two plans were not noted. Under load, with equal plans, the old build had 31,000 samples and the new one 22,000, in a run that was cut short.
 
+## The schemas that were not profiled
+
+| core-seconds without load, the mean of two creations of each view | before | after | DuckDB |
+| --- | --: | --: | --: |
+| the fleet's 12 views | 17.7 | 16.2 | 9.9 |
+| the 10 views of `peers/run payments`, at 4M rows | 8.0 | 7.6 | 3.8 |
+
+DuckDB ran at another time, and its figure is of the quickest of three runs. Of the fleet's views, the three of sums, JSON and quotients gained 18 to 40%, and three others lost 4 to 13%.
+Eleven had DuckDB's rows. The twelfth averages a quotient, which DuckDB gives as a float, so it could not be compared; `tests/language/test_shortcuts.py` compares such sums with PostgreSQL.
+
 ## What failed
 
 - **Unpacking a lookup's scattered rows 128 blocks at a time,** so that their pages stay in the TLB. Upkeep alone took 0.75, 0.94 and 0.92 core-seconds in 4 s before, and 1.39, 1.03 and 0.89 after. It was withdrawn; the figures above are of a build that still had it.

@@ -9,19 +9,28 @@ SELECT g,
     (g % 41 - 20.5) * ('1e' || g % 13 * 3 - 20)::numeric,
     CASE WHEN g % 11 > 0 THEN timestamp '1969-12-20' + g * 7919 % 3001 * interval '13 minutes' END,
     CASE WHEN g % 13 > 0 THEN repeat('ab', g % 3) || left(md5(g::text), g % 7) || repeat('É@a', g % 2) END,
-    (ARRAY['{"a": {"bc": 1.50, "d": null}, "keys": "é"}', '{"a": {"": 1, "bc": [1, {"x": 2}]}}', '{"a": "bc"}', '[1]', '7',
-        '{"a": null, "b": 1}', '{"0": 0, "a": {"bd": 1, "long": "' || repeat('x', 300) || '", "bc": true}}'])[1 + g % 8]::jsonb
+    (ARRAY['{"a": {"bc": 1.50, "d": null}, "keys": "é"}', '{"a": {"": 1, "bc": [1, {"x": 2}]}}', '{"a": "bc"}',
+        '[1]', '7', '{"a": null, "b": 1}',
+        '{"0": 0, "a": {"bd": 1, "long": "' || repeat('x', 300) || '", "bc": true}}'])[1 + g % 8]::jsonb
 FROM generate_series(1, 6000) g"""
 VALUES = [
     "doc -> 'a' ->> 'bc', doc -> 'a' -> 'bc', doc -> 'a' -> 'd', doc -> 'a' ->> 'd', doc ->> 'a', doc ->> 'keys'",
-    "extract(dow FROM at), extract(isoyear FROM at), date_part('week', at), extract(hour FROM at), extract(day FROM at)",
+    "extract(dow FROM at), extract(isoyear FROM at), date_part('week', at),"
+    " extract(hour FROM at), extract(day FROM at)",
     "to_char(at, 'YYYY-MM'), to_char(at::timestamptz, 'IYYY-IW Dy'), to_char(at, 'DD HH24')",
-    "word LIKE '%aa%', word LIKE '%aba%', word ILIKE '%éa%', word LIKE '%b%', upper(word COLLATE \"C\"), split_part(word, '@', 2)",
-    "total / 3 > 1.01, fee / nullif(total, 0) <= -0.25, total / 8 = fee / 2, 1000 < total / 0.07, wide / 3 >= total / 7",
-    "total - coalesce(fee, 0), coalesce(fee, 1) + coalesce(total, 0), id + CASE WHEN id % 2 = 0 THEN 1.5 WHEN id > 9 THEN 0.5 END",
-    "total + coalesce(fee, 0.125), fee - CASE WHEN id % 2 = 0 THEN total ELSE 100000000000000000000 END + coalesce(fee, -1)",
+    "word LIKE '%aa%', word LIKE '%aba%', word ILIKE '%éa%', word LIKE '%b%',"
+    " upper(word COLLATE \"C\"), split_part(word, '@', 2)",
+    "total / 3 > 1.01, fee / nullif(total, 0) <= -0.25, total / 8 = fee / 2,"
+    " 1000 < total / 0.07, wide / 3 >= total / 7",
+    "total - coalesce(fee, 0), coalesce(fee, 1) + coalesce(total, 0),"
+    " id + CASE WHEN id % 2 = 0 THEN 1.5 WHEN id > 9 THEN 0.5 END",
+    "total + coalesce(fee, 0.125),"
+    " fee - CASE WHEN id % 2 = 0 THEN total ELSE 100000000000000000000 END + coalesce(fee, -1)",
 ]
-SUMS = "sum(total / 100.0), sum(fee / nullif(total, 0)), sum(wide / 7), sum(wide), sum(0.0001 / id), sum(total - coalesce(fee, 0))"
+SUMS = (
+    "sum(total / 100.0), sum(fee / nullif(total, 0)), sum(wide / 7), sum(wide), sum(0.0001 / id),"
+    " sum(total - coalesce(fee, 0))"
+)
 
 
 @pytest.fixture
