@@ -20,7 +20,7 @@
 //! producers send other rows under old offsets. The seeds in [`ZONED`] don't evolve. Their workers have zones, and they end
 //! with a slow worker and the loss of a zone. In those that are also in [`FAIL_SLOW`], its processor, its uploads or its links are
 //! slow, after those of all workers have been. In those in [`MOST_AIL`], all workers but one fail their pings, or turn slow.
-//! In those in [`SLOWEST`], all workers upload slowly, and one takes over twice as long as the others.
+//! In those in [`UNWITNESSED`], one worker uploads slowly, and no probe of the others shows that.
 //! In the seeds in [`LIMITED`], all work takes a little processor time, and views now and then get a `view_cpu_limit`.
 //! Those in [`PAGED`] have larger tables, and workers with a disk cache and hardly any memory, which store blocks in pages.
 //!
@@ -57,7 +57,7 @@ const EVOLVING: u64 = 5_000_000;
 const ZONED: Range<u64> = 6_000_000..7_000_000;
 const FAIL_SLOW: Range<u64> = 6_500_000..7_000_000;
 const MOST_AIL: Range<u64> = 6_300_000..6_400_000;
-const SLOWEST: Range<u64> = 6_200_000..6_300_000;
+const UNWITNESSED: Range<u64> = 6_200_000..6_300_000;
 const UPGRADED: u64 = 8_000_000;
 const LIMITED: Range<u64> = 8_900_000..9_000_000;
 
@@ -128,7 +128,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
         is_evolving: seed >= EVOLVING && !ZONED.contains(&seed),
         is_zoned: ZONED.contains(&seed),
         most_ail: MOST_AIL.contains(&seed),
-        is_slowest_of_slow: SLOWEST.contains(&seed),
+        is_unwitnessed: UNWITNESSED.contains(&seed),
         fails_slowly: FAIL_SLOW.contains(&seed),
     });
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));

@@ -70,7 +70,7 @@ pub struct Variant {
     pub is_zoned: bool,
     pub fails_slowly: bool,
     pub most_ail: bool,
-    pub is_slowest_of_slow: bool,
+    pub is_unwitnessed: bool,
 }
 
 struct Scenario {
@@ -94,7 +94,7 @@ pub fn run(variant: Variant) {
         is_zoned,
         fails_slowly,
         most_ail,
-        is_slowest_of_slow,
+        is_unwitnessed,
     } = variant;
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
@@ -131,8 +131,8 @@ pub fn run(variant: Variant) {
             scenario.fail_slowly()
         } else if most_ail {
             scenario.ail_in_numbers()
-        } else if is_slowest_of_slow {
-            scenario.straggle_among_the_slow()
+        } else if is_unwitnessed {
+            scenario.straggle_unwitnessed()
         } else {
             scenario.straggle()
         }

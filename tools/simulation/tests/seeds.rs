@@ -75,9 +75,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let slow = String::from_utf8(simulate(&["6500000..6500020"]).stdout).unwrap();
     let is_only_slow = |line: &&str| is_among(ONLY_FAILING_SLOWLY, line);
     let lines = lines.filter(|line| !is_only_slow(line)).chain(slow.lines().filter(is_only_slow));
-    let slowest = String::from_utf8(simulate(&["6200000..6200010"]).stdout).unwrap();
-    let is_only_slowest = |line: &&str| line.ends_with("SlowWorkerLeftOut");
-    let lines = lines.filter(|line| !is_only_slowest(line)).chain(slowest.lines().filter(is_only_slowest));
+    let unwitnessed = String::from_utf8(simulate(&["6200000..6200010"]).stdout).unwrap();
+    let is_only_unwitnessed = |line: &&str| line.ends_with("SlowWorkerLeftOut");
+    let lines = lines.filter(|line| !is_only_unwitnessed(line)).chain(unwitnessed.lines().filter(is_only_unwitnessed));
     let ailing = String::from_utf8(simulate(&["6300000..6300010"]).stdout).unwrap();
     let is_only_ailing = |line: &&str| line.ends_with("MostWorkersAiled");
     let lines = lines.filter(|line| !is_only_ailing(line)).chain(ailing.lines().filter(is_only_ailing));

@@ -40,13 +40,13 @@ impl Scenario {
         Mark::StragglerRelieved.hit();
     }
 
-    /// Among workers whose uploads are all slow, one is slower still, but by too little for a comparison of single uploads to show it.
-    /// So only the times of whole commits can have it left out.
-    pub(super) fn straggle_among_the_slow(&mut self) {
+    /// One worker's uploads make commits late. The others' probes are slow too, so no comparison of single uploads shows that, and
+    /// only the times of whole commits can have it left out.
+    pub(super) fn straggle_unwitnessed(&mut self) {
         let (world, workers) = (self.cluster.world, self.cluster.workers());
         let straggler = dice::pick(&workers);
         self.await_even_shares();
-        workers.iter().for_each(|&worker| world.afflict(Trouble::SlowUploads(worker), EVER));
+        workers.iter().for_each(|&worker| world.afflict(Trouble::SlowProbes(worker), EVER));
         world.afflict(Trouble::Straggling(straggler), EVER);
         self.work_for(TIMEOUT, |_| {
             let latest = world.audit().latest().expect("a commit");

@@ -51,7 +51,8 @@ impl ObjectStore for Objects {
         if is_real_work && world.has(Trouble::Straggling(self.0.name)) {
             tokio::time::sleep(STRAGGLING_UPLOAD).await;
         }
-        if name(&path).is_some() && world.has(Trouble::SlowUploads(self.0.name)) {
+        let is_slow_probe = !is_real_work && world.has(Trouble::SlowProbes(self.0.name));
+        if name(&path).is_some() && (is_slow_probe || world.has(Trouble::SlowUploads(self.0.name))) {
             tokio::time::sleep(dice::millis(1_700..1_900)).await;
         }
         let goes_astray = world.ails(Service::Bucket, self.0.name, Ailment::Astray);

@@ -54,6 +54,8 @@ pub enum Trouble {
     Throttled(Name),
     /// Each object takes the worker seconds to upload, even a probe.
     SlowUploads(Name),
+    /// The worker's probes take seconds to upload, and nothing else does.
+    SlowProbes(Name),
     /// The worker's pings of the bucket get no answer, though all its other requests do.
     Unpingable(Name),
     /// Few bytes a second get to the worker from other workers.
