@@ -88,3 +88,11 @@ It took three to four times as long for an epoch as the median worker, so epochs
 
 So on such machines either shares must follow speed, and move within seconds; or a share must cost about half as much; or the load must be half. Most of a slow worker's time goes to work that no epoch waits for: merges, following its neighbours, and backfills.
 It could put those off while it is the slowest. **The day on 120 was not run,** as it would only have more slow hosts.
+
+## The third run
+
+**The questions,** written before the run. Since the second, a starved worker [runs its epochs first](uneven-hosts.md), and lateness no longer keeps second homes cold. One machine can't give 24 workers their 42M rows each, real links and hosts of uneven speed.
+
+1. On the same layout, load and faults, is the day within its goals? If not, which phase of a commit takes the seconds, and on which workers?
+2. Are all forty views exact? This code has not been checked at a billion rows.
+3. Does one cut of power to all machines, with the bucket and etcd, lose an acknowledged row? Processes on one machine share a page cache that outlives them. Three machines and a client answer this.
