@@ -96,3 +96,8 @@ It could put those off while it is the slowest. **The day on 120 was not run,** 
 1. On the same layout, load and faults, is the day within its goals? If not, which phase of a commit takes the seconds, and on which workers?
 2. Are all forty views exact? This code has not been checked at a billion rows.
 3. Does one cut of power to all machines, with the bucket and etcd, lose an acknowledged row? Processes on one machine share a page cache that outlives them. Three machines and a client answer this.
+
+## The fourth run
+
+**The question,** written before the run. In the third, a few starved hosts set every epoch, and each move of partitions had one long epoch. Which misses are the hosts', and which stay when a worker has room?
+So workers get machines of 8 cores, and keep their 5 threads and their limits on memory and disk. Nothing else differs but the seed.
