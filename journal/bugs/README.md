@@ -66,6 +66,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
+- [A cancellation passed for a panic](cancellation-passed-for-a-panic.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
 - [A client that had just ceased to be an admin could still hold commits](a-former-admin-could-hold-commits.md)

@@ -7,6 +7,7 @@
 //! Unwinding, rather than returning an error, means that no code in between can mistake a cancellation for a row's own
 //! failure, and so record it in a view or replace it with NULL. It runs no panic hook.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -89,6 +90,11 @@ impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.store(true, Relaxed);
     }
+}
+
+/// Whether the `payload` of a caught unwinding is a cancellation, and no panic. It must then be passed on, to reach its [`Cancel`].
+pub fn is_cancellation(payload: &(dyn Any + Send)) -> bool {
+    payload.is::<Unwinding>()
 }
 
 /// Announces units of `work`, each about a byte that is to be read or written. It unwinds if the work is cancelled.

@@ -6,10 +6,11 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
 use std::task::Poll;
 
+use seamline_core::cancel::is_cancellation;
 use seamline_core::{Result, SqlState};
 
 thread_local! {
@@ -22,7 +23,7 @@ pub fn is_panic_contained() -> bool {
     IS_CONTAINED.get()
 }
 
-/// Runs a view's `work`. An outage and damage are passed on as they are. Any other error, and a panic, would come again in the
+/// Runs a view's `work`. An outage, damage and a cancellation are passed on as they are. Any other error, and a panic, would come again in the
 /// next generation, so the result is then `REFUSED`.
 pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut work = pin!(work);
@@ -31,6 +32,9 @@ pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<
         let outcome = catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(context)));
         IS_CONTAINED.set(outer);
         outcome.unwrap_or_else(|panic| {
+            if is_cancellation(&*panic) {
+                resume_unwind(panic);
+            }
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
             let message = format!("maintaining it met an internal error: {}", message.unwrap_or("a panic"));
             Poll::Ready(Err(SqlState::REFUSED.error(message)))
@@ -47,6 +51,7 @@ pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use seamline_core::cancel::{Cancel, checkpoint};
 
     use super::*;
 
@@ -57,5 +62,16 @@ mod tests {
         assert_eq!([SqlState::LIMIT_EXCEEDED, SqlState::INTERNAL].map(contained), [SqlState::REFUSED; 2]);
         let others = [SqlState::UNAVAILABLE, SqlState::CORRUPT, SqlState::MISSING];
         assert_eq!(others.map(contained), others);
+    }
+
+    #[test]
+    fn work_that_is_abandoned_has_not_failed() {
+        let (cancel, _) = Cancel::on_drop();
+        let work = contain(async {
+            checkpoint(usize::MAX);
+            Ok(())
+        });
+        assert_eq!(cancel.run(work).now_or_never().unwrap().unwrap_err().state, SqlState::CANCELLED);
+        assert!(!is_panic_contained());
     }
 }
