@@ -12,7 +12,14 @@ TRUE = {
     "acknowledgement": {"op": "acknowledgement", "producer": "a", "offset": 2, "epoch": 20},
     "insert": {"op": "insert", "tag": "t", "how": "insert"},
     "increment": {"op": "increment", "expecting": []},
-    "audit": {"op": "audit", "epoch": 21, "last_epoch": 21, "offsets": {"a": 2}, "ledger": [["t", 3, 6]], "counters": [[1]] * 8},
+    "audit": {
+        "op": "audit",
+        "epoch": 21,
+        "last_epoch": 21,
+        "offsets": {"a": 2},
+        "ledger": [["t", 3, 6]],
+        "counters": [[1]] * 8,
+    },
     "read": {"op": "read", "epoch": 22, "last_epoch": 22, "offsets": {"a": 2}}
     | {"answers": [{"promises": [1], "query": TOTALS, "rows": [[7, 2, 15]]}]},
 }
@@ -83,7 +90,10 @@ def late(fault, streams=(), is_timed=True):
     calls = [{"op": "fault", "kind": fault, "was_whole": True, "ports": [1], "start": 1, "end": 21}]
     calls += [{"op": "recovery", "start": 21, "end": 23}, *({"op": "stream", "producer": "b"} | it for it in streams)]
     for producer, moments in ("a", range(23)), ("b", [0, 22]):
-        calls += [{"op": "acknowledgement", "producer": producer, "offset": at + 1, "start": at, "end": at, "epoch": 1} for at in moments]
+        calls += [
+            {"op": "acknowledgement", "producer": producer, "offset": at + 1, "start": at, "end": at, "epoch": 1}
+            for at in moments
+        ]
     return set(checks.judge(History(calls), is_timed).broken)
 
 
