@@ -130,7 +130,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
 | [day-on-120](day-on-120.md) | the same on 120: one key for all probes, deletions through one gateway, and hot keys whose owners seemed slow |
-| [day-on-24](day-on-24.md) | The whole day on 24 machines after the redesign, and why its faults cost so much |
+| [day-on-24](day-on-24.md) | Four runs of the whole day on 24 machines, why its faults cost so much, and a cut of power |
 | [day-on-one-machine](day-on-one-machine.md) | the whole day on one machine |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 

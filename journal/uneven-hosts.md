@@ -73,10 +73,17 @@ The test that required a full cluster to hold them after 20 s is replaced by two
 **An order of work makes no capacity.** Worker 4 used 1.6 cores on average, and got 1.8 when it asked for all five. With its epochs first they may take a third less time, but merges and following then fill the gaps.
 Only following can fall behind without harm to the epochs. So such a worker still has next to nothing for a backlog or a backfill. That takes shares which follow speed, or a cheaper share: the kernel has 44% of its time.
 
+## Later checks
+
+- **On 24 machines** [the day](day-on-24.md#what-the-third-and-fourth-runs-show) now ends with all views ready and exact, but late. A worker counted as starved for up to 80% of it, and new views waited far longer for the last worker's scan. Three minutes after a loss, two workers' second homes were still cold.
+- **On one machine,** `tools/bench/day.py` with eight workers on four shared cores passed, with all views exact and at most 4.6 s stale. So did `test_under_a_cpu_quota_backfills_advance_and_ready_views_stay_fresh`.
+- **`--scenario disturbed` did not settle** after `kill` or `half-speed`, and `rolling-restart` was stopped after 170 s, with twelve threads on those four cores. The machine's load was near 200, its capacity varied threefold, and no earlier release ran beside it. So that shows nothing either way.
+- **The hold on second homes also ends once a recovering cluster loses ground,** before its 15 s. They are then filled just when it has the least time. The two new tests don't cover that.
+
 ## Still to be measured
 
 - On a quiet machine, against the last release: `seamline bench --scenario disturbed` with `rolling-restart`, `kill` and `half-speed`, as in BENCHMARKS.md. Second homes are now filled while views are late, which may prolong that.
-- The day on 24 machines. At the level `debug`, "its supply of processor time has changed" shows when the rule applies.
-- All tests marked `timed`, above all `test_under_a_cpu_quota_backfills_advance_and_ready_views_stay_fresh`, and those of slow workers and drains in `tests/capacity/test_freshness.py`. On a crowded machine every worker counts as starved.
+- The same starved hosts with the rule and without it. At the level `debug`, "its supply of processor time has changed" shows when the rule applies.
+- All tests marked `timed`, above all those of slow workers and drains in `tests/capacity/test_freshness.py`. On a crowded machine every worker counts as starved.
   A worker at a cap also reads a higher speed once fewer turns run, so it may be left out later than before.
 - The simulation's nine hundred seeds. Its regression seeds and 6500000 to 6500019 pass, as do the tests of the leader, the executor and the cluster on the virtual clock.
