@@ -208,6 +208,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [testers-of-format-29](testers-of-format-29.md) | independent tests of format 28's code, and of the fixes that came with format 29 |
 | [testers-of-format-28](testers-of-format-28.md) | independent tests of the fixes that came with format 28 |
 | [testers-of-586a21a3](testers-of-586a21a3.md) | independent tests of `586a21a3` |
+| [first-reading](first-reading.md) | a model that knew nothing of the project followed the manual, and explained the known issues back |
 | [seeded-checks](seeded-checks.md) | two checks that a new statement or function must join |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
