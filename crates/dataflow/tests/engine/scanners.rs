@@ -101,7 +101,7 @@ fn a_scanner_that_hangs_in_the_later_parts_of_a_large_partition_is_passed_over()
         cluster.allowance.scanners = vec![scanner(owner, 2), scanner(1 - owner, 2)];
         cluster.stall(1 - owner, Duration::ZERO, STALL);
         let took = time_to_scan(&mut cluster, table).await;
-        assert!(took < 3 * HEDGE_LOAN_AFTER, "each step has waited for that scanner, {took:?} in all");
+        assert!(took < 2 * HEDGE_LOAN_AFTER, "a second step has waited for that scanner, {took:?} in all");
         cluster.stall(1 - owner, Duration::ZERO, Duration::ZERO);
         sleep(STALL).await;
         cluster.finish_backfills().await;
