@@ -1,6 +1,6 @@
 # A slow scanner held up every step of a large partition
 
-- **Showed as.** Each step of a large partition took 5 s longer for as long as one of several `--backfill-only` workers hung in its uploads. Each slice of a merge could wait in the same way.
+- **Showed as.** In the engine's tests, each step of a large partition took 5 s longer while the second of two `--backfill-only` workers hung in its uploads. Each slice of a merge could wait in the same way.
 - **Found by.** A tester of backfill-only workers, a model, reading the scheduler. No release has it.
 - **Cause.** The parts of such a step go to all scanners in turn, but only the scanner of the first part was rested for losing a race. Nobody was rested for a merge.
 - **Fix.** Whoever fails or loses a step, a part of one, or a part of a merge is noted in one place (`Laggards` in `dataflow/backfill/offload`), and rested.
