@@ -62,7 +62,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [overlapping-commits](overlapping-commits.md) | two commits in flight, a short first epoch after a loss, and idle workers |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [stored-shipments](stored-shipments.md) | senders store a backfill's output, and send pointers |
-| [builders](builders.md) | workers that own nothing store and merge a backfill's output |
+| [builders](builders.md) | workers that own nothing store and merge a backfill's output: built, timed and withdrawn |
 | [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [shadows](shadows.md) | building a view again, unseen, when that beats catching up or its plan is outgrown |

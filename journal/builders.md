@@ -1,5 +1,8 @@
 # Backfill-only workers store and merge
 
+**This design is not in the product.** It was exact under faults, but [its views were ready later](#timed-under-load-the-aim-is-missed) than with builders that only run steps, and it took about twice their processor time.
+The wait is what users notice, so the earlier design stays. The code is in commits `03e3b7ea`, `6a30c288` and `6d1b2d4d`, and the paths below are theirs.
+
 ## The problem
 
 Machines that are rented for a backfill should shorten it in proportion. A `--backfill-only` worker (a *scanner* in the code, a *builder* in the Helm chart) only ran steps, and sent their rows back.
@@ -23,7 +26,7 @@ Storing was the largest part for all four, so it moved first.
 1. **A builder stores its step's output** (`dataflow/backfill/offload`), and returns pointers. They go with the owner's next shipment, so [the invariant](stored-shipments.md) is untouched. Output that fits the frames still comes back as rows.
 2. **The owner lends object names** (`store/state/loan`), fresh for each attempt, and holds them meanwhile. The collector and the stored format didn't change. The owner asks its own bucket for each object before it adopts it, as a builder's store may be a copy.
 3. **Builders merge.** A slice of an unfinished view's merge is cut by keys among up to eight. The owner fetches the result before it installs it, and merges by itself after a failure or 5 s.
-   Merges are lent only while the builders have [as many threads as the owners](bugs/small-scanner-took-all-merges.md).
+   Merges are lent only while the builders have as many threads as the owners.
 4. **A scan is cut for up to 128 steps at builders,** where it was 16 in all. If they all go at once, the owner runs 16 of their steps and deals the rest anew, so its memory has the same bound as before.
    An owner that is outnumbered is dealt one step for each thread, not two. The parts of a large partition go to builders too.
 5. **A builder goes on with a step until its packed output is worth a layer.**

@@ -27,7 +27,7 @@ Only the last was built. [The first design](shipments.md) had rejected it for it
 
 What remains of the old design is the bound on a sender's memory (`dataflow/runtime/output_queues`), and `throttled_by = 'uploads'`. A sender's own uploads can still be slow, and its view should then say so, and not be refused for falling behind.
 
-A backfill-only worker could do the storing: `store` in `shipment.rs` takes rows and gives pointers, and needs only object names from the owner. [That came later](builders.md).
+A backfill-only worker could do the storing: `store` in `shipment.rs` takes rows and gives pointers, and needs only object names from the owner. [That was built, and lost](builders.md).
 
 ## Compared
 

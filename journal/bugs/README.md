@@ -223,7 +223,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
-- [A slow scanner held up every step of a large partition](slow-scanner-held-every-split-step.md)
 - [A slowdown near capacity made the oldest views late](slowdown-near-capacity-hit-the-oldest.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A small worker failed a ready view for good](small-worker-failed-a-view-for-good.md)
@@ -434,7 +433,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
-- [One small scanner was given all owners' merges](small-scanner-took-all-merges.md)
 - [One spare whose read hung ended all mending of spares](hung-spare-ended-the-scrub.md)
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)

@@ -23,9 +23,6 @@ const FEW_ROWS: usize = 48;
 /// The most bytes of rows that travel [`Loose`] at a time. Their owner unpacks all such rows at once, and blocks a page at a time.
 const MAX_LOOSE_BYTES: usize = 256 << 10;
 
-/// A worker, and an arrangement that it has some partitions of.
-pub(crate) type Place = (WorkerIndex, ArrangementId);
-
 /// Rows for one worker's partitions of one arrangement.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
@@ -92,22 +89,6 @@ impl Piece {
         let mut bytes = BTreeMap::new();
         pieces.into_iter().for_each(|piece| *bytes.entry(piece.owner).or_default() += piece.bytes());
         bytes
-    }
-
-    /// Gathers the pieces of each owner and arrangement, with their size. Those that come to under `min_bytes` are given back.
-    pub fn group(pieces: Vec<Self>, min_bytes: u64) -> (Vec<(Place, u64, Arrived)>, Vec<Self>) {
-        let (mut grouped, mut shares, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
-        pieces.into_iter().for_each(|piece| grouped.entry((piece.owner, piece.id)).or_default().push(piece));
-        for (place, pieces) in grouped {
-            let (bytes, mut rows) = (pieces.iter().map(Self::bytes).sum(), Arrived::default());
-            if bytes < min_bytes {
-                rest.extend(pieces);
-                continue;
-            }
-            pieces.into_iter().for_each(|piece| rows.add(piece));
-            shares.push((place, bytes, rows));
-        }
-        (shares, rest)
     }
 
     /// About what its rows take once they are unpacked.

@@ -1,7 +1,5 @@
 //! What one worker can ask of another outside epochs. A request names immutable data and nothing else, so any worker,
 //! of any generation, gives the same answer; only a profile also has the answering worker's own accounts.
-//!
-//! A step or a merge may bring a [loan](seamline_store::Loan) of objects to write, so such a request is never sent twice.
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,13 +10,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_core::cluster::Sample;
-use seamline_core::memory::Headroom;
 use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
-use seamline_store::{ArrangementId, BorrowedRuns, HEDGE_LOAN_AFTER, History, MergePart, Merger, hedge, retry};
+use seamline_store::{ArrangementId, History, retry};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Host;
-use crate::backfill::offload::{self, Laggards, Lender, StoreOrder, StoredOutput, Takeovers};
 use crate::backfill::shared_scan;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
@@ -39,11 +36,9 @@ pub(crate) struct Remote {
     pub scanner: Scanner,
     /// Whether the step may be run here too, if it takes long there.
     pub is_hedged: bool,
-    /// If it is to store the step's output: what that takes, and the bound on such steps that are run here after all.
-    pub lent: Option<(Lender, Arc<Takeovers>)>,
 }
 
-/// A part of a read, or a backfill's step or merge.
+/// A part of a read, or a backfill's step.
 #[derive(Serialize, Deserialize)]
 pub struct Request(pub(crate) Ask);
 
@@ -63,8 +58,7 @@ pub struct Response(pub(crate) Reply);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
-    Step(Step, Option<StoreOrder>),
-    Merge(MergePart),
+    Step(Step),
     Read(PageRead),
     Lookup(Arc<LookupRead>),
     History(HistoryRead),
@@ -77,8 +71,7 @@ pub(crate) enum Ask {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Stepped(Stepped, Option<StoredOutput>),
-    Merged(BorrowedRuns),
+    Stepped(Stepped),
     Read(Selected),
     Lookup(LookedUp),
     History(Option<History>),
@@ -119,23 +112,9 @@ async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
             Reply::Storage(manifest.sizes().map(|(id, _, bytes)| (id, bytes)).collect())
         }
         Ask::History(read) => Reply::History(read.run(host).await?),
-        Ask::Step(step, order) => {
+        Ask::Step(step) => {
             let lent = host.in_background();
-            let work = async move {
-                let Some(order) = order else { return Ok(Reply::Stepped(step.run(&lent).await?, None)) };
-                let mut stepped = offload::run_for_a_layer(&lent, step).await?;
-                let stored = order.fill(&lent, &mut stepped).await?;
-                Ok(Reply::Stepped(stepped, stored))
-            };
-            run_on(&host.background, contain(work)).await?
-        }
-        Ask::Merge(part) => {
-            let lent = host.in_background();
-            let work = async move {
-                let _headroom = Headroom::claim(lent.tuning.step_bytes()).await;
-                part.run(&lent.store, lent.tuning.sizes).await
-            };
-            Reply::Merged(run_on(&host.background, contain(work)).await?)
+            Reply::Stepped(run_on(&host.background, async move { contain(step.run(&lent)).await }).await?)
         }
     };
     Ok(Response(reply))
@@ -159,65 +138,32 @@ pub(crate) fn start_shared_scan(host: &Host, steps: Vec<Step>) -> Vec<BoxFuture<
 /// twice, the first result counts.
 async fn step_at(host: &Host, step: Step, remote: Option<Remote>) -> Result<Stepped> {
     let here = Box::pin(contain(retry(|| step.run(host))));
-    let Some(remote) = remote else { return here.await };
-    let there = Box::pin(async {
-        // That goes for a refusal too, as the scanner may have less memory.
-        let (outcome, address) = (remote.run(host, &step).await, &remote.scanner.address);
-        outcome
-            .inspect_err(|error| tracing::warn!(%address, %error, "a scan failed there, and is run here instead"))
-            .ok()
-            .map(Ok)
-    });
-    let nothing_done = Ok(Stepped { page_rows: step.page_rows, ..Stepped::default() });
-    let (delay, here) = match &remote.lent {
-        Some((_, takeovers)) => (HEDGE_LOAN_AFTER, takeovers.run(here).map(|it| it.unwrap_or(nothing_done)).boxed()),
-        None => (HEDGE_AFTER, here.boxed()),
-    };
-    let stepped = hedge(remote.is_hedged.then_some(delay), there, here).await?;
-    if let (None, Some((lender, _))) = (&stepped.scanner, &remote.lent) {
-        lender.laggards.note(&remote.scanner);
-    }
-    Ok(stepped)
-}
-
-impl Remote {
-    async fn run(&self, host: &Host, step: &Step) -> Result<Stepped> {
-        let lender = self.lent.as_ref().map(|(lender, _)| lender);
-        let (lent, order) = lender.map(|lender| lender.order(&host.tuning)).unzip();
-        let request = Request(Ask::Step(step.with_replicas(), order));
-        let Reply::Stepped(stepped, stored) = self.caller.call(&self.scanner.address, request).await?.0 else {
-            return Err(SqlState::INTERNAL.error("the wrong reply to a step"));
-        };
-        let layers = match lender.zip(lent).zip(stored) {
-            Some(((lender, lent), stored)) => lender.adopt(lent, stored).await?,
-            None => Vec::new(),
-        };
-        Ok(Stepped { layers, scanner: Some(self.scanner.name.clone()), ..stepped })
-    }
-}
-
-/// Sends parts of merges to a `scanner`.
-pub(crate) fn merger(caller: Arc<dyn Caller>, scanner: Scanner, laggards: Arc<Laggards>) -> Merger {
-    Arc::new(move |part| {
-        let (caller, scanner, laggards) = (caller.clone(), scanner.clone(), laggards.clone());
-        let merge = async move {
-            match laggards.watch(&scanner, caller.call(&scanner.address, Request(Ask::Merge(part)))).await?.0 {
-                Reply::Merged(runs) => Ok(runs),
-                _ => Err(SqlState::INTERNAL.error("the wrong reply to a merge")),
+    let Some(Remote { caller, scanner: Scanner { name, address, .. }, is_hedged }) = remote else { return here.await };
+    let mut there = Box::pin(async {
+        match caller.call(&address, Request(Ask::Step(step.with_replicas()))).await.map(|response| response.0) {
+            Ok(Reply::Stepped(stepped)) => Some(Ok(Stepped { scanner: Some(name), ..stepped })),
+            Ok(_) => Some(Err(SqlState::INTERNAL.error("the wrong reply to a step"))),
+            // That goes for a refusal too, as the scanner may have less memory.
+            Err(error) => {
+                tracing::warn!(%address, %error, "a scan failed there, and is run here instead");
+                None
             }
-        };
-        merge.boxed()
-    })
+        }
+    });
+    match if is_hedged { timeout(HEDGE_AFTER, &mut there).await } else { Ok((&mut there).await) } {
+        Ok(Some(outcome)) => outcome,
+        Ok(None) => here.await,
+        Err(_) => tokio::select! {
+            biased;
+            Some(outcome) = there => outcome,
+            outcome = here => outcome,
+        },
+    }
 }
 
 impl fmt::Debug for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = match self.0 {
-            Ask::Step(..) => "step",
-            Ask::Merge(_) => "merge",
-            _ => "read",
-        };
-        f.debug_struct("Request").field("kind", &kind).finish_non_exhaustive()
+        f.debug_struct("Request").finish_non_exhaustive()
     }
 }
 

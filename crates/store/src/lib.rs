@@ -61,14 +61,11 @@ pub use read::page::{Cut, Page};
 pub use read::slices::Slices;
 pub use read::small_keys::SmallKeys;
 pub use read::vector::Vector;
-pub use state::{
-    BorrowedRuns, Bulk, DeliveredLayer, HEDGE_LOAN_AFTER, Lent, Loan, MergePart, Merger, RunWriter, RunningEpoch,
-    Sizes, State, WalSizes,
-};
+pub use state::{Bulk, DeliveredLayer, RunWriter, RunningEpoch, Sizes, State, WalSizes};
 pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::{AskOwner, Fetched, Prefetcher};
 pub use storage::store::Store;
-pub use task::{hedge, joined, retry};
+pub use task::{joined, retry};
 pub use trace::history::{ChangelogSegment, History, Milestone};
 pub use trace::manifest::Manifest;
 pub use trace::{Trace, WeakTrace};

@@ -30,28 +30,6 @@ pub(crate) async fn retry_for<T, F: Future<Output = Result<T>>>(
     }
 }
 
-/// The outcome of some work that is done `there`. It is done `here` instead if that gives none, and as well once it has taken a
-/// `delay`. The first outcome counts.
-pub async fn hedge<T>(
-    delay: Option<Duration>,
-    mut there: impl Future<Output = Option<T>> + Unpin,
-    here: impl Future<Output = T>,
-) -> T {
-    let in_time = match delay {
-        Some(delay) => tokio::time::timeout(delay, &mut there).await,
-        None => Ok((&mut there).await),
-    };
-    match in_time {
-        Ok(Some(outcome)) => outcome,
-        Ok(None) => here.await,
-        Err(_) => tokio::select! {
-            biased;
-            Some(outcome) = there => outcome,
-            outcome = here => outcome,
-        },
-    }
-}
-
 /// A task's own result. Its panic is passed on, as a broken invariant is a crash.
 pub fn joined<T>(outcome: Result<Result<T>, JoinError>) -> Result<T> {
     outcome.unwrap_or_else(|stopped| match stopped.try_into_panic() {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
@@ -15,7 +14,7 @@ use seamline_core::clock::Uptime;
 use seamline_core::subscription::Retention;
 use seamline_core::{Changes, Epoch, Generation, Partition, RelationId, Result, SqlState, Upload};
 use seamline_store::{
-    ArrangementId, Block, Bucket, Cut, Key, Layout, Manifest, Merger, Milestone, Sizes, Sorted, State, Store, Trace,
+    ArrangementId, Block, Bucket, Cut, Key, Layout, Manifest, Milestone, Sizes, Sorted, State, Store, Trace,
 };
 use tokio::runtime::Handle;
 
@@ -33,8 +32,8 @@ fn state_in(store: &Store) -> State {
     worker_in(store, Generation(1), 0)
 }
 
-fn sizes() -> Sizes {
-    Sizes {
+fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
+    let sizes = Sizes {
         block_bytes: 2_000,
         packed_block_bytes: 100,
         paging: Default::default(),
@@ -45,11 +44,8 @@ fn sizes() -> Sizes {
         wide_fan_in: 8,
         changelog_segment_commits: 3,
         wal: Default::default(),
-    }
-}
-
-fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
-    let mut state = State::new(store.clone(), (generation, worker), sizes(), &Handle::current(), &Handle::current());
+    };
+    let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));
     state
 }
@@ -626,80 +622,6 @@ async fn the_layers_of_a_scan_are_merged_many_at_once_and_only_a_few_may_be_read
     let all = Model::from_iter((0..30).map(|key| ((key, key), 1)));
     assert_eq!(scan(&ours, &receiver.trace(ID), 100).await.unwrap(), all);
     assert_eq!(checkpoint(&mut receiver).await.next_sequence, 2, "one merge, and the manifest");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_borrower_writes_only_the_objects_that_it_was_lent_and_their_owner_holds_them_throughout() {
-    let bucket = Bucket::new(Arc::new(InMemory::new()));
-    let [theirs, ours] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
-    let (mut owner, layout) = (state_in(&ours), Arc::new(layout()));
-    let rows = sorted(&Vec::from_iter((0..20_000).map(|key| ((key, key * key), 1))));
-    let sums = || vec![(layout.clone(), vec![Block::pack(&rows)])];
-
-    let (lent, loan) = owner.run_writer().lend(2);
-    let runs = loan.write(&theirs, sizes(), sums()).await.unwrap();
-    let objects = bucket.list().await.unwrap();
-    assert_eq!(objects.len(), 2, "the last takes the rest");
-    let holds_all = |upload: Upload| objects.iter().all(|object| upload.held.contains(object));
-    assert!(holds_all(checkpoint(&mut owner).await));
-    let trace = lent.adopt(runs, vec![layout.clone()]).await.unwrap().remove(0);
-    assert!(holds_all(checkpoint(&mut owner).await));
-    assert_eq!(scan(&ours, &trace, 1_000).await.unwrap().len(), 20_000);
-    drop(trace);
-    assert!(checkpoint(&mut owner).await.held.iter().all(|object| !objects.contains(object)));
-
-    let (lent, loan) = owner.run_writer().lend(2);
-    let another = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let runs = loan.write(&another, sizes(), sums()).await.unwrap();
-    assert!(lent.adopt(runs, vec![layout.clone()]).await.is_err(), "they are in another store");
-}
-
-#[tokio::test(start_paused = true)]
-async fn other_workers_merge_the_layers_of_a_scan_in_parts_and_the_owner_does_if_they_fail_or_hang() {
-    for (trouble, is_finished_soon) in [("none", false), ("none", true), ("fails", false), ("hangs", false)] {
-        let bucket = Bucket::new(Arc::new(InMemory::new()));
-        let [theirs, ours] = [(); 2].map(|()| Store::new(bucket.clone(), None).unwrap());
-        let (mut sender, mut owner) = (worker_in(&theirs, Generation(1), 0), worker_in(&ours, Generation(1), 1));
-        let parts_done = [(); 3].map(|()| Arc::new(AtomicUsize::new(0)));
-        let merger = |count: &Arc<AtomicUsize>| -> Merger {
-            let (store, count) = (theirs.clone(), count.clone());
-            Arc::new(move |part| {
-                let (store, count) = (store.clone(), count.clone());
-                Box::pin(async move {
-                    match trouble {
-                        "fails" => Err(SqlState::UNAVAILABLE.error("gone")),
-                        "hangs" => std::future::pending().await,
-                        _ => part.run(&store, sizes()).await.inspect(|_| _ = count.fetch_add(1, Ordering::Relaxed)),
-                    }
-                })
-            })
-        };
-        owner.set_unfinished([ID.relation].into());
-        owner.set_mergers(parts_done.iter().map(merger).collect());
-        let (mut model, mut layers, mut inputs) = (Model::new(), Vec::new(), BTreeSet::new());
-        for layer in 0..10 {
-            let rows = sorted(&Vec::from_iter((0..700).map(|key| ((key, key * layer % 3), 1))));
-            add(&mut model, rows.changes());
-            let (layout, blocks) = (Arc::new(layout()), vec![Block::pack(&rows)]);
-            let bulk = seamline_store::Bulk { layout, blocks, shards: Vec::from_iter(std::iter::once(0..u16::MAX)) };
-            let stored = sender.run_writer().for_others().write(vec![bulk]).await.unwrap().remove(0);
-            inputs.extend(stored.objects());
-            layers.push(sender.deliver(stored, true));
-        }
-        owner.receive(ID, Epoch(1), layers, 30);
-        if is_finished_soon {
-            owner.set_unfinished(BTreeSet::new());
-        }
-        owner.seal(false);
-        tokio::time::sleep(Duration::from_secs(120)).await;
-
-        assert!(owner.trace(ID).objects().all(|object| !inputs.contains(&object)), "{trouble}: not merged");
-        assert!(parts_done.iter().all(|count| (count.load(Ordering::Relaxed) > 0) == (trouble == "none")));
-        let (upload, mut unheld) = (checkpoint(&mut owner).await, bucket.list().await.unwrap());
-        unheld.retain(|object| !upload.held.contains(object));
-        bucket.delete(&unheld).await.unwrap();
-        assert_eq!(committed(&Store::new(bucket, None).unwrap(), &upload).await.unwrap(), model);
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -269,8 +269,7 @@ impl Cluster {
                 background: process.background().into(),
                 reading: process.foreground().into(),
                 long_reading: process.background().into(),
-                // With fewer than all the workers together, a scanner would get no merges.
-                threads: if name == SCANNER { WORKERS.len() } else { 1 },
+                threads: 1,
                 memory_bytes: shape.memory_bytes,
                 broadcasts: Default::default(),
                 spending: Default::default(),

@@ -61,7 +61,7 @@ marks! {
     MovedMidCommit MovedMidShipment MovedAfterIngest MovedAtOverrun MovedMidChunkedCatchUp MovedAtRejoin
     AimedFault MirrorTrimmed
 
-    ScannerScanned ScannerStored ScannerMerged ScannerWentOn WorkStalled ViewFailed
+    ScannerScanned WorkStalled ViewFailed
 
     Truncated Loaded LoadResumed TableCopied ColumnAdded ColumnWidened ColumnRenamed ColumnDropped Renamed Refreshed RowExpired
     RewrittenUnderUnfinishedReader RewrittenUnderTrailingReader AlteredUnderUnfinishedReader AlteredUnderTrailingReader
@@ -140,9 +140,6 @@ pub struct FromLog(pub fn(&str));
 impl<S: Subscriber> Layer<S> for FromLog {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         Mark::PagesRead.hit_if(event.metadata().name() == "pages");
-        Mark::ScannerStored.hit_if(event.metadata().name() == "stored elsewhere");
-        Mark::ScannerWentOn.hit_if(event.metadata().name() == "went on elsewhere");
-        Mark::ScannerMerged.hit_if(event.metadata().name() == "merged elsewhere");
         if *event.metadata().level() <= Level::INFO {
             let is_warning = *event.metadata().level() == Level::WARN;
             event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {

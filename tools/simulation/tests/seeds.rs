@@ -52,7 +52,7 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let counts = String::from_utf8(simulate(&["0..500"]).stdout).unwrap();
     assert!(counts.contains(" 500 Seed\n"), "{counts}");
     let governed = String::from_utf8(simulate(&["1000000..1000200"]).stdout).unwrap();
-    let only_there = ["ScannerScanned", "ScannerStored", "ScannerMerged", "ScannerWentOn", "WorkStalled", "ViewFailed"];
+    let only_there = ["ScannerScanned", "WorkStalled", "ViewFailed"];
     let is_only_there = |line: &&str| only_there.iter().any(|mark| line.ends_with(mark));
     assert!(counts.lines().filter(is_only_there).all(|line| line.trim().starts_with("0 ")), "{counts}");
     let extended = String::from_utf8(simulate(&["2000000..2000100"]).stdout).unwrap();

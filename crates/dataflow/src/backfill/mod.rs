@@ -41,7 +41,6 @@ pub(crate) mod chunked_catch_up;
 mod lag;
 mod limiter;
 mod limits;
-pub(crate) mod offload;
 mod positions;
 pub(crate) mod shared_scan;
 pub(crate) mod step;
@@ -60,7 +59,7 @@ pub(crate) use self::limiter::RateLimiter;
 pub(crate) use self::limits::ENOUGH_TIME;
 pub(crate) use self::positions::{Progress, Ranges, ScanPositions};
 use self::positions::{RelativeProgress, Summary};
-use self::step::{Stepped, StoredLayer};
+use self::step::Stepped;
 pub(crate) use self::times::{CatchUp, StepTimes};
 use crate::exchange::Piece;
 
@@ -93,22 +92,6 @@ fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
 /// Names a step.
 pub(crate) type Ticket = u64;
 
-/// What some finished steps have emitted.
-#[derive(Default)]
-pub(crate) struct StepOutput {
-    /// The rows in memory.
-    pub pieces: Vec<Piece>,
-    /// The rows that scanners have [stored](offload).
-    pub layers: Vec<StoredLayer>,
-}
-
-impl StepOutput {
-    pub fn add(&mut self, pieces: Vec<Piece>, layers: Vec<StoredLayer>) {
-        self.pieces.extend(pieces);
-        self.layers.extend(layers);
-    }
-}
-
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {
     /// What has been emitted. The invariant is about this.
@@ -118,7 +101,7 @@ pub(crate) struct Backfill {
     /// Each step that is running, with its S and its partitions. A partition is in one at most.
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
     /// The output of the steps that have finished since the last shipment, if any have.
-    output: Option<StepOutput>,
+    output: Option<Vec<Piece>>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
     /// What its scans have formed since then, and what the last step advised.
@@ -223,12 +206,12 @@ impl Backfill {
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
         self.rows_that_fit = stepped.rows_that_fit.or(self.rows_that_fit);
         self.scans_alone |= stepped.must_scan_alone;
-        self.output.get_or_insert_default().add(stepped.pieces, stepped.layers);
+        self.output.get_or_insert_default().extend(stepped.pieces);
     }
 
     /// Gives up the finished steps' output, if any have finished, with the positions that it belongs to.
-    pub fn take_output(&mut self) -> Option<(ScanPositions, StepOutput)> {
-        self.output.take().map(|output| (self.ahead.clone(), output))
+    pub fn take_output(&mut self) -> Option<(ScanPositions, Vec<Piece>)> {
+        self.output.take().map(|pieces| (self.ahead.clone(), pieces))
     }
 
     /// Counts the output up to those `positions` as emitted, in the epoch in which its owners add it to their arrangements.
@@ -247,9 +230,9 @@ impl Backfill {
         self.running.contains_key(&ticket)
     }
 
-    /// The output that waits in memory to be shipped, if any steps wait.
+    /// The output that waits to be shipped, if any steps do.
     pub fn output(&self) -> Option<&[Piece]> {
-        self.output.as_ref().map(|output| &output.pieces[..])
+        self.output.as_deref()
     }
 
     /// Whether the finished steps, emitted or not, have covered everything and seen all changes through `epoch`.

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::memory::{Account, Headroom, Kind};
-use seamline_core::{Ownership, Partition, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Key, Sorted, State, Store, Trace, retry};
+use seamline_core::{Ownership, Partition, Result, SqlState};
+use seamline_store::{Key, Sorted, State, Store, Trace, retry};
 use serde::{Deserialize, Serialize};
 
 use super::chunked_catch_up::{CaughtUpChunk, ChunkedCatchUp, Cursor, rows_within};
@@ -83,9 +83,6 @@ impl Leg {
     }
 }
 
-/// A layer in the bucket, with its receiver and its arrangement.
-pub(crate) type StoredLayer = (WorkerIndex, ArrangementId, Trace);
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stepped {
     /// Each partition that is now at S, with the range that was scanned and the rows that it had.
@@ -94,9 +91,6 @@ pub(crate) struct Stepped {
     /// catch-up is over.
     pub chunked: Vec<(Partition, Option<Cursor>)>,
     pub pieces: Vec<Piece>,
-    /// The rest of its output, which a scanner has [stored](super::offload), once the owner has adopted that.
-    #[serde(skip)]
-    pub layers: Vec<StoredLayer>,
     /// Those formed by scanning.
     pub pairs: u64,
     pub time: Duration,
@@ -122,8 +116,7 @@ impl Stepped {
 
     pub fn work(&self) -> Work {
         let rows = self.reached.iter().map(|(.., rows)| rows).sum();
-        let stored = self.layers.iter().map(|(.., layer)| layer.bytes_in_bucket());
-        Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).chain(stored).sum() }
+        Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).sum() }
     }
 }
 

@@ -228,8 +228,7 @@ impl Dataflow {
         self.pacing.observe(barrier, timed, &self.views);
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
         self.recent_changes.note(barrier, self.scheduler.lags.now(), change_counts);
-        let senders = self.exchange.workers + barrier.allowance.scanners.len();
-        delivered.append(&mut self.state, barrier.epoch, senders).await?;
+        delivered.append(&mut self.state, barrier.epoch, self.exchange.workers).await?;
         if barrier.commit {
             self.keep_histories(barrier);
             self.tend_broadcasts();

@@ -9,9 +9,8 @@
 //! Steps give way to epochs in the worker's executor. Two things keep them from starting: a full
 //! cluster or a late commit; and the [`OutputQueues`], which are bounded.
 //!
-//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads. It also
-//! [stores](crate::backfill::offload) its steps' output, and merges what owners have received if the scanners have as many threads as
-//! they. Work that takes long on a scanner is also done by its owner, and a scanner that loses that race gets none for a while.
+//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads. A step that takes
+//! long on a scanner is also run by its owner, and a scanner that loses that race gets no steps for a while.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +26,6 @@ use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Overrun, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{Class, Cut, State, Trace};
 
-use crate::backfill::offload::{Laggards, Lender, Takeovers};
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, CatchUp, ENOUGH_TIME, Lags, STALE, Ticket};
 use crate::exchange::Piece;
@@ -35,7 +33,7 @@ use crate::graph::Flow;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::output::Transform;
-use crate::request::{Remote, merger, start_shared_scan, start_step};
+use crate::request::{Remote, start_shared_scan, start_step};
 use crate::runtime::output_queues::{Credit, OutputQueues};
 use crate::runtime::view::{Build, View};
 use crate::runtime::{companions, split};
@@ -43,10 +41,8 @@ use crate::{Caller, Host, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// The most steps that run here at once beyond their slots. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
+/// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MAX_CONCURRENT_STEPS: usize = 16;
-/// The most steps that scanners run at once. Each brings back rows of up to 1/512 of `--memory`, and stores the rest itself.
-const MAX_REMOTE_STEPS: usize = 128;
 /// While a view can scan, it does so for this many times as long as it has spent catching up.
 const SCAN_TIME_PER_CATCH_UP: u32 = 3;
 /// The processor time for each thread that a trailing view gets ahead of other views: all that fits into the promised staleness.
@@ -55,7 +51,7 @@ const URGENT_TIME: Duration = Duration::from_secs(5);
 const HANDICAP: Duration = Duration::from_secs(60);
 /// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
 const MAX_PARTS: usize = 16;
-/// For how long a scanner gets no work once it has been among the [`Laggards`].
+/// For how long a scanner gets no steps after one that it has failed, or that its owner has finished first.
 const SCANNER_REST: Duration = Duration::from_secs(30);
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
@@ -71,8 +67,6 @@ pub(crate) struct Scheduler {
     running: Vec<Running>,
     /// The scanners that get no steps, and until when, by the barriers' clock.
     resting: Vec<(Scanner, Duration)>,
-    laggards: Arc<Laggards>,
-    takeovers: Arc<Takeovers>,
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
@@ -128,8 +122,6 @@ impl Scheduler {
             lags: Lags::new(start),
             running: Vec::new(),
             resting: Vec::new(),
-            laggards: Arc::default(),
-            takeovers: Arc::new(Takeovers::new(MAX_CONCURRENT_STEPS)),
             next_ticket: 0,
             turn: RelationId::UNIT,
             absorptions: Mutex::new(state.absorptions()),
@@ -144,25 +136,10 @@ impl Scheduler {
         let shipped = views.values_mut().filter(|view| view.backfills().all(|(_, it)| it.output().is_none()));
         shipped.flat_map(|view| &mut view.build).for_each(|build| build.shipped_through = barrier.epoch);
         state.set_unfinished(unfinished(views).collect());
-        self.rest_laggards();
-        // A scan waits for its merges, which go one slice at a time. On fewer threads than the owner's they would hold it up.
-        let lends_merges = self.lent_threads() >= self.host.threads * (self.others.len() + 1);
-        let merger = |scanner: &Scanner| merger(self.caller.clone(), scanner.clone(), self.laggards.clone());
-        state.set_mergers(self.scanners().filter(|_| lends_merges).map(merger).collect());
-    }
-
-    fn rest_laggards(&mut self) {
-        for scanner in self.laggards.take() {
-            if !self.is_resting(&scanner) {
-                tracing::warn!("{} has not finished a step in time, and gets none for {SCANNER_REST:?}", scanner.name);
-                self.resting.push((scanner, self.lags.now() + SCANNER_REST));
-            }
-        }
     }
 
     /// Starts as many steps as it may. The `state` must be as the last epoch has left it.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
-        self.rest_laggards();
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
             build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, self.lags.ripe());
@@ -336,6 +313,12 @@ impl Scheduler {
                     "finished a step"
                 );
             }
+            if let (Ok(Stepped { scanner: None, .. }), Some(scanner)) = (&stepped, &running.scanner)
+                && !self.is_resting(scanner)
+            {
+                tracing::warn!("{} has not finished a step in time, and gets none for {SCANNER_REST:?}", scanner.name);
+                self.resting.push((scanner.clone(), self.lags.now() + SCANNER_REST));
+            }
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, stepped));
             }
@@ -376,7 +359,7 @@ impl Scheduler {
     /// seconds. So those that have overstayed their turn don't keep out a view that has no step running.
     fn has_slot_for(&self, view: RelationId) -> bool {
         let own = || self.slots().filter(|running| running.scanner.is_none());
-        let is_left_out = own().count() < MAX_CONCURRENT_STEPS
+        let is_left_out = self.slots().count() < MAX_CONCURRENT_STEPS
             && own().count() <= self.steps_that_fit()
             && !self.running.iter().any(|running| running.view == view && running.scanner.is_none());
         let counted = || own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME);
@@ -397,27 +380,12 @@ impl Scheduler {
         self.resting.iter().any(|(resting, _)| resting.address == scanner.address)
     }
 
-    /// Those that may be given work.
-    fn scanners(&self) -> impl Iterator<Item = &Scanner> + Clone {
-        self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner))
-    }
-
-    /// How many steps this worker may have at a `scanner`.
-    fn slots_at(&self, scanner: &Scanner) -> usize {
-        (2 * scanner.threads).div_ceil(self.others.len() + 1)
-    }
-
-    /// The threads of all scanners, which all owners share.
-    fn lent_threads(&self) -> usize {
-        self.scanners().map(|scanner| scanner.threads).sum()
-    }
-
-    /// The scanner that has the least part of its slots in use, if any has room for a step.
+    /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
     fn idle_scanner(&self) -> Option<Scanner> {
-        let remote = self.slots().filter(|running| running.scanner.is_some()).count();
-        let uses = self.scanners().map(|scanner| (self.busy(scanner), self.slots_at(scanner), scanner));
-        let with_room = uses.filter(|(busy, slots, _)| busy < slots && remote < MAX_REMOTE_STEPS);
-        with_room.min_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1))).map(|(.., scanner)| scanner.clone())
+        let has_room = |scanner: &&Scanner| {
+            !self.is_resting(scanner) && self.busy(scanner) * (self.others.len() + 1) < 2 * scanner.threads
+        };
+        self.allowance.scanners.iter().find(has_room).filter(|_| self.slots().count() < MAX_CONCURRENT_STEPS).cloned()
     }
 
     /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;
@@ -518,21 +486,22 @@ impl Scheduler {
 
     /// Into how many steps a scan is cut, unless they would be too large: enough to fill the slots, with this worker's share of the
     /// scanners'. Each step of an aggregate ships all the groups that it has met. So that has only one for each thread, unless
-    /// they will wait for the disk. So has an owner whose scanners outnumber it, as it must also fetch all that they store.
+    /// they will wait for the disk.
     fn step_count(&self, flow: &Flow, input: &Trace) -> usize {
-        let remote = self.scanners().map(|scanner| self.slots_at(scanner)).sum::<usize>().min(MAX_REMOTE_STEPS);
+        let scanners = self.allowance.scanners.iter().filter(|scanner| !self.is_resting(scanner));
+        let remote: usize = scanners.map(|scanner| (2 * scanner.threads).div_ceil(self.others.len() + 1)).sum();
         let is_grouping = |transform: &Transform| matches!(transform, Transform::Measure(..) | Transform::Truncate(_));
         let is_aggregate = flow.sinks.iter().all(|sink| sink.transforms.iter().any(is_grouping));
         let own = 2 * self.host.threads;
-        match remote > own || remote == 0 && is_aggregate && input.bytes_in_bucket() <= self.host.memory_bytes / 2 {
-            true => self.host.threads + remote,
-            false => own + remote,
+        match remote == 0 && is_aggregate && input.bytes_in_bucket() <= self.host.memory_bytes / 2 {
+            true => self.host.threads,
+            false => (own + remote).min(MAX_CONCURRENT_STEPS).max(own),
         }
     }
 
     /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
     fn part_count(&self) -> usize {
-        (self.host.threads * (self.others.len() + 1)).max(self.lent_threads()).min(MAX_PARTS)
+        (self.host.threads * (self.others.len() + 1)).min(MAX_PARTS)
     }
 
     /// Starts one step, or several as a shared scan.
@@ -550,16 +519,8 @@ impl Scheduler {
         let (build, is_scan, is_split) = (views[view].build.as_ref().expect("an unfinished view"), *is_scan, *is_split);
         let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
         let is_hedged = build.placement != Placement::Other;
-        let remote = |scanner| Remote { caller: self.caller.clone(), scanner, is_hedged, lent: None };
-        let lent = scanner.is_some().then(|| {
-            let (layouts, workers) = (views[view].graph.layouts.clone(), self.others.len() + 1);
-            (
-                Lender { writer: state.run_writer(), layouts, workers, laggards: self.laggards.clone() },
-                self.takeovers.clone(),
-            )
-        });
-        let at = |scanner| Remote { lent: lent.clone(), ..remote(scanner) };
-        let other = scanner.clone().or(other).map(at);
+        let remote = |scanner| Remote { caller: self.caller.clone(), scanner, is_hedged };
+        let other = scanner.clone().or(other).map(remote);
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
         // Ranks shift as views finish, and ids don't.
         let place = self.urgent_place(views, *view).map_or(view.0 | 1 << 31, |(awaited, _)| awaited.0);
@@ -569,15 +530,9 @@ impl Scheduler {
         let results = if steps.len() > 1 {
             start_shared_scan(&host, steps)
         } else if is_split {
-            let places: Vec<_> = if let Some(first) = &scanner {
-                let in_turn = self.scanners().cycle().skip_while(|scanner| scanner.address != first.address);
-                in_turn.map(|scanner| Some(at(scanner.clone()))).take(self.part_count()).collect()
-            } else {
-                let helpers = self.others.iter().map(|other| Some(remote(other.clone())));
-                let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
-                places.take(self.part_count()).collect()
-            };
-            let step = steps.remove(0);
+            let helpers = self.others.iter().map(|other| Some(remote(other.clone())));
+            let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
+            let (places, step) = (places.take(self.part_count()).collect(), steps.remove(0));
             vec![run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()]
         } else {
             vec![start_step(&host, steps.remove(0), other)]

@@ -14,8 +14,6 @@
 //! workers and epoch, or more once the scan has ended. So do rows whose [sum](super::combine) is that small. A small view, a catch-up, or an
 //! aggregate of 200,000 groups then waits for no upload.
 //!
-//! A step that a scanner has run may come with its output [stored already](crate::backfill::offload). Those layers go with the next shipment.
-//!
 //! Until output is shipped it waits in the [`OutputQueues`], which are all the flow control between steps and the bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +29,6 @@ use super::background::Background;
 use super::combine::{Share, combine, widest};
 use super::output_queues::OutputQueues;
 use super::view::{Build, Packed, Shipment, View};
-use crate::backfill::StepOutput;
 use crate::exchange::{Arrived, Delivery, Piece};
 use crate::host::budget::EpochBudget;
 use crate::host::run_on;
@@ -74,10 +71,10 @@ impl Background<'_> {
                 Some(_) => EpochBudget::for_rejoining(self.host),
                 None => EpochBudget::for_joining(self.host) / unfinished_count,
             };
-            let (reached, StepOutput { pieces, layers: stored }) = view.take_output(self.state, lags, spare_time);
+            let (reached, pieces) = view.take_output(self.state, lags, spare_time);
             let (shares, pieces) =
                 if queues.is_large(id) { worth_storing(view, pieces, &tuning) } else { (Vec::new(), pieces) };
-            let shipment = Shipment { made_after: lags.sealed(), reached, pieces, storing: None, stored };
+            let shipment = Shipment { made_after: lags.sealed(), reached, pieces, storing: None, stored: Vec::new() };
             view.build.as_mut().expect("it is unfinished").shipments.push_back(shipment);
             // Hundreds of views may catch up at once, and must not make objects of their own. Nor may they wait for a large one.
             match bytes_of(&shares) < min_object_bytes(&tuning) {
@@ -173,12 +170,12 @@ impl Dataflow {
 }
 
 impl Delivered {
-    /// Adds it to the arrangements, at the end of its `epoch`. So many `senders` store layers.
-    pub async fn append(self, state: &mut State, epoch: Epoch, senders: usize) -> Result<()> {
+    /// Adds it to the arrangements, at the end of its `epoch`.
+    pub async fn append(self, state: &mut State, epoch: Epoch, workers: usize) -> Result<()> {
         for (id, blocks) in try_join_all(self.merges).await? {
             blocks.into_iter().for_each(|block| state.append(id, epoch, block));
         }
-        self.layers.into_iter().for_each(|(id, layers)| state.receive(id, epoch, layers, senders));
+        self.layers.into_iter().for_each(|(id, layers)| state.receive(id, epoch, layers, workers));
         Ok(())
     }
 }
@@ -198,9 +195,18 @@ fn min_object_bytes(tuning: &Tuning) -> u64 {
 
 /// Parts a view's `pieces` into the shares that are worth a layer, by receiver, and the rest.
 fn worth_storing(view: &View, pieces: Vec<Piece>, tuning: &Tuning) -> (Vec<Bulky>, Vec<Piece>) {
-    let (shares, rest) = Piece::group(pieces, tuning.min_layer_bytes());
-    let bulky = |((receiver, id), bytes, rows)| Bulky { receiver, id, layout: layout_of(view, id), rows, bytes };
-    (shares.into_iter().map(bulky).collect(), rest)
+    let (mut grouped, mut shares, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
+    pieces.into_iter().for_each(|piece| grouped.entry((piece.owner, piece.id)).or_default().push(piece));
+    for ((receiver, id), pieces) in grouped {
+        let (bytes, mut rows) = (pieces.iter().map(Piece::bytes).sum(), Arrived::default());
+        if bytes < tuning.min_layer_bytes() {
+            rest.extend(pieces);
+            continue;
+        }
+        pieces.into_iter().for_each(|piece| rows.add(piece));
+        shares.push(Bulky { receiver, id, layout: layout_of(view, id), rows, bytes });
+    }
+    (shares, rest)
 }
 
 /// Makes the rows fit for delivery. They stay in memory if their sum has `frame_bytes` at most for each receiver, and else are stored.

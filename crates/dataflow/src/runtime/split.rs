@@ -52,7 +52,6 @@ pub(super) async fn run(host: &Host, step: Step, part_rows: usize, places: Vec<P
             && scanned.end == next.start
         {
             (scanned.end, *rows) = (next.end.clone(), *rows + more);
-            whole.layers.extend(part.layers);
             whole.pairs += part.pairs;
             whole.pieces.extend(part.pieces);
         }

@@ -18,10 +18,10 @@ use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId, Result, WorkerIndex};
-use seamline_store::{ArrangementId, Block, State};
+use seamline_store::{ArrangementId, Block, State, Trace};
 
-use crate::backfill::step::{Step, StoredLayer};
-use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions, StepOutput};
+use crate::backfill::step::Step;
+use crate::backfill::{Backfill, Lags, RateLimiter, ScanPositions};
 use crate::broadcast::Rent;
 use crate::exchange::Piece;
 use crate::graph::{Fingerprint, Flow, Graph, rows_of};
@@ -99,7 +99,7 @@ type Storing = Shared<BoxFuture<'static, Result<Arc<BTreeMap<RelationId, Packed>
 #[derive(Default)]
 pub(crate) struct Packed {
     /// Those in the bucket.
-    pub layers: Vec<StoredLayer>,
+    pub layers: Vec<(WorkerIndex, ArrangementId, Trace)>,
     /// Those that were [combined](super::combine) instead.
     pub blocks: Vec<(WorkerIndex, ArrangementId, Block)>,
 }
@@ -113,7 +113,7 @@ pub(crate) struct Shipment {
     pub pieces: Vec<Piece>,
     /// While the others are being stored: their bytes, and the task, which it may share with other views' shipments.
     pub storing: Option<(u64, Storing)>,
-    pub stored: Vec<StoredLayer>,
+    pub stored: Vec<(WorkerIndex, ArrangementId, Trace)>,
 }
 
 impl Shipment {
@@ -126,7 +126,7 @@ impl Shipment {
     pub fn finish_storing(&mut self, packed: Option<&Packed>) {
         self.storing = None;
         let Some(Packed { layers, blocks }) = packed else { return };
-        self.stored.extend_from_slice(layers);
+        self.stored.clone_from(layers);
         self.pieces.extend(blocks.iter().map(|(owner, id, block)| Piece::of_block(*owner, *id, block.clone())));
     }
 
@@ -288,7 +288,7 @@ impl View {
     ///
     /// The steps have *caught up* if they lack only the latest epochs, or if they have just finished a [`Pass`] that took no
     /// more than `spare_time`. A busy worker has too little idle time for the first, however cheap the view is.
-    pub fn take_output(&mut self, state: &State, lags: &Lags, spare_time: Duration) -> (Reached, StepOutput) {
+    pub fn take_output(&mut self, state: &State, lags: &Lags, spare_time: Duration) -> (Reached, Vec<Piece>) {
         let build = self.build.as_ref().expect("a view with output");
         let scanned_stage = self.backfills().all(|(_, it)| it.has_scanned_ahead()).then_some(build.stage);
         let has_scanned = !build.has_shipped_its_scan();
@@ -299,15 +299,15 @@ impl View {
         let next_pass = Pass { through: lags.sealed().next(), time: Duration::ZERO };
         let ended = ends_pass.then(|| build.pass.replace(next_pass));
         let was_caught_up = is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time);
-        let (mut positions, mut all) = (Vec::new(), StepOutput::default());
+        let (mut positions, mut pieces) = (Vec::new(), Vec::new());
         for (&flow, backfill) in &mut build.backfills {
             if let Some((reached, output)) = backfill.take_output() {
                 positions.push((flow, reached));
-                all.add(output.pieces, output.layers);
+                pieces.extend(output);
             }
         }
         build.shipped_through = lags.sealed();
-        (Reached { positions, has_scanned, scanned_stage, was_caught_up }, all)
+        (Reached { positions, has_scanned, scanned_stage, was_caught_up }, pieces)
     }
 
     /// Takes the last step of a view that is joining, in the foreground. Returns its output by the round that is to carry it.

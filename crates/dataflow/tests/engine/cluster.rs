@@ -559,8 +559,6 @@ pub struct Network {
     hosts: Vec<Host>,
     /// The calls that have been served.
     pub calls: AtomicU64,
-    /// Those of them that were for parts of merges.
-    pub merges: AtomicU64,
     /// The most bytes that any worker has been sent in one round.
     pub most_received: AtomicU64,
     /// Whether each round takes a barrier interval.
@@ -577,7 +575,6 @@ impl Caller for Network {
         let host =
             self.hosts.get(address.host_port.parse::<usize>().unwrap()).ok_or(SqlState::UNAVAILABLE.error("gone"))?;
         self.calls.fetch_add(1, Ordering::Relaxed);
-        self.merges.fetch_add(format!("{request:?}").contains("merge").into(), Ordering::Relaxed);
         seamline_dataflow::serve(host, over_the_wire(request)).await.map(over_the_wire)
     }
 }

@@ -8,7 +8,6 @@ mod fusion;
 mod hot_keys;
 mod long_keys;
 mod operators;
-mod scanners;
 mod sharing;
 mod truncation;
 mod writes;

@@ -26,7 +26,7 @@ pub struct Options {
     /// The rack or availability zone that it is in. A partition's second home is in another zone than its owner
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     zone: Option<String>,
-    /// Own no partitions, and only work on backfills. Such a worker can be added for a large backfill, and stopped at any time
+    /// Own no partitions, and only take scans. Such a worker can be added for a large backfill, and stopped at any time
     // Lends a machine to backfills. Four such workers beside two others built eight views 1.33 to 2.60 times as fast,
     // in rough runs on a crowded machine (journal/past-runs.md, "Workers that are only for backfills"). Off because
     // such a worker takes no share of the standing load. Turn it on for machines that are added for a large backfill.

@@ -17,7 +17,7 @@ use crate::{ArrangementId, Block, Key, Layout, Pool, Trace};
 /// Stores runs that are not yet part of any arrangement. Their objects are spared for as long as their traces live.
 #[derive(Clone)]
 pub struct RunWriter {
-    pub(super) shared: Arc<Shared>,
+    shared: Arc<Shared>,
     errand: Errand,
 }
 

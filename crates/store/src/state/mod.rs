@@ -13,7 +13,6 @@ mod fences;
 mod flush;
 mod fuel;
 mod ingest;
-mod loan;
 mod received;
 mod replace;
 mod replaced;
@@ -42,7 +41,6 @@ use self::flush::{Checkpoint, Flush};
 pub use self::fuel::RunningEpoch;
 use self::ingest::Ingested;
 pub use self::ingest::{Bulk, RunWriter};
-pub use self::loan::{BorrowedRuns, HEDGE_LOAN_AFTER, Lent, Loan, MergePart, Merger};
 pub use self::received::DeliveredLayer;
 use self::received::Received;
 use self::replaced::Replaced;
@@ -138,8 +136,6 @@ struct Shared {
     arrangements: Mutex<Arc<Arrangements>>,
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
-    /// The other workers that do their large merges.
-    mergers: Mutex<Vec<Merger>>,
     /// The arrangements that epochs only append to.
     unread: Mutex<Arc<BTreeSet<ArrangementId>>>,
     unflushed_bytes: AtomicU64,
@@ -248,7 +244,6 @@ impl State {
             wal: Mutex::default(),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
-            mergers: Mutex::default(),
             unread: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
             unmerged_bytes: AtomicU64::new(0),

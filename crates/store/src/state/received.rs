@@ -50,8 +50,6 @@ pub(super) struct Received {
     scanned: BTreeSet<Layer>,
     /// How many of those make a merge due.
     fan_in: usize,
-    /// Those of scans that were left when the view was finished. Merging them is still the backfill's work.
-    pub left_over: BTreeSet<Layer>,
 }
 
 impl Received {
@@ -74,11 +72,7 @@ impl Runs {
     /// Begins a merge of scans' layers, if one is due and the last has ended. So a slow receiver makes fewer and wider merges.
     pub(super) fn begin_wide_merge(&mut self, is_unfinished: bool) {
         if !is_unfinished || self.received.scanned.is_empty() {
-            let Received { scanned, left_over, .. } = &mut self.received;
-            if !scanned.is_empty() {
-                *left_over = std::mem::take(scanned);
-            }
-            return;
+            return self.received.scanned.clear();
         }
         self.received.scanned = self.scanned_layers(self.stored.iter().chain(&self.ingested));
         let (layers, fan_in) = (self.scanned_layers(&*self.stored), self.received.fan_in);
@@ -104,7 +98,7 @@ impl State {
         let (arrangement, objects) = (self.arrangement(id), &self.shared.objects);
         let all = arrangement.trace(layers.iter().flat_map(|it| &it.runs).map(|run| objects.held_copy(run)).collect());
         {
-            let Received { unfetched, fetching, scanned, fan_in, .. } = &mut arrangement.runs.lock().received;
+            let Received { unfetched, fetching, scanned, fan_in } = &mut arrangement.runs.lock().received;
             *fan_in = (LAYERS_PER_SENDER * senders).min(objects.sizes.wide_fan_in);
             let of_scans = layers.iter().filter(|layer| layer.is_scan).flat_map(|layer| &layer.runs);
             scanned.extend(of_scans.map(|run| run.layer()));

@@ -90,8 +90,6 @@ pub(super) struct Objects {
     pub fuel: Arc<Fuel>,
     large_pages: Queue,
     names: Mutex<Names>,
-    /// If the names are [borrowed](super::loan): the last one, and whether their owner is [beyond memory](Store::is_beyond_memory).
-    borrowed: Option<(ObjectName, bool)>,
     /// The objects of runs that have been stored since the last checkpoint.
     pub stored: Arc<Mutex<Vec<ObjectName>>>,
 }
@@ -107,12 +105,6 @@ impl Names {
         self.holds.push(Arc::downgrade(&hold));
         hold
     }
-
-    fn hold_next(&mut self) -> Hold {
-        let name = self.next;
-        self.next.sequence += 1;
-        self.hold(name)
-    }
 }
 
 impl Objects {
@@ -125,18 +117,7 @@ impl Objects {
             fuel: Arc::new(Fuel::new(sizes.slice_bytes, background.clone())),
             large_pages: Queue::new(Holder::Writers.share(memory::limit()), LARGE_PAGE_LEASE),
             names: Mutex::new(Names { next, holds: Vec::new() }),
-            borrowed: None,
             stored: Arc::default(),
-        }
-    }
-
-    /// So many that another worker has [lent](super::loan), for one writer.
-    pub fn borrowed(store: Store, sizes: Sizes, first: ObjectName, count: u64, is_beyond_memory: bool) -> Self {
-        let last = ObjectName::new(first.generation, first.writer, first.sequence + count - 1);
-        Self {
-            names: Mutex::new(Names { next: first, holds: Vec::new() }),
-            borrowed: Some((last, is_beyond_memory)),
-            ..Self::new(store, first.generation, first.writer as WorkerIndex, sizes, &Pool::current())
         }
     }
 
@@ -151,13 +132,10 @@ impl Objects {
 
     /// A name is held from the moment that it is given out, so an object being written is never taken for an orphan.
     pub fn next_name(&self) -> Hold {
-        self.names.lock().hold_next()
-    }
-
-    /// So many in a row.
-    pub fn next_names(&self, count: u64) -> Vec<Hold> {
         let mut names = self.names.lock();
-        (0..count).map(|_| names.hold_next()).collect()
+        let name = names.next;
+        names.next.sequence += 1;
+        names.hold(name)
     }
 
     /// Whether no name has been given out since `object`'s.
@@ -226,8 +204,7 @@ impl Writer<'_> {
         self.expected_bytes = inputs.map(|run| run.packed_bytes() as usize).sum();
         let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
         let pool = Pool::current();
-        let threads = pool.cores();
-        let is_beyond_memory = self.objects.borrowed.map_or_else(|| store.is_beyond_memory(), |(_, it)| it);
+        let (threads, is_beyond_memory) = (pool.cores(), store.is_beyond_memory());
         let Sizes { block_bytes: segment_bytes, flush_bytes, paging, .. } = self.objects.sizes;
         let most = (3 * threads).min(flush_bytes as usize / segment_bytes).max(3);
         let is_large = |bytes, row_bytes| bytes > ALIKE_GROWTH * segment_bytes || row_bytes > segment_bytes / 2;
@@ -365,8 +342,7 @@ impl Writer<'_> {
     }
 
     async fn close_object_if_full(&mut self, is_vital: bool) -> Result<()> {
-        let is_last = |name: ObjectName| self.objects.borrowed.is_some_and(|(last, _)| name == last);
-        let open = self.open[usize::from(is_vital)].as_ref().filter(|(name, _)| !is_last(**name));
+        let open = self.open[usize::from(is_vital)].as_ref();
         let is_full = open.is_some_and(|(_, bytes)| bytes.len() >= self.objects.sizes.object_bytes);
         if is_full { self.close_object(is_vital).await } else { Ok(()) }
     }

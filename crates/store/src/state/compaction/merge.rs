@@ -39,8 +39,6 @@ pub(super) struct Slice {
     pub is_truncated: bool,
     /// Whether its merge only copies one layer to another object.
     pub is_move: bool,
-    /// Whether it merges a backfill's output.
-    pub is_of_backfill: bool,
     /// Each input run that it takes segments from, with how many.
     taken: Vec<(Arc<Run>, usize)>,
     /// All of the inputs' rows below this are in those segments. None if the segments are all that is left.
@@ -68,8 +66,7 @@ impl Slice {
         let end = starts.pop().map(|Reverse((start, _))| start.clone());
         let taken = inputs.into_iter().cloned().zip(counts).filter(|(_, count)| *count > 0).collect();
         let (is_truncated, is_move) = (runs.is_truncated, merge.inputs.len() == 1);
-        let is_of_backfill = merge.inputs.iter().any(|layer| runs.received.left_over.contains(layer));
-        Some(Self { merge: id, is_probed: true, is_truncated, is_move, is_of_backfill, taken, end })
+        Some(Self { merge: id, is_probed: true, is_truncated, is_move, taken, end })
     }
 
     /// The segments that it takes.
@@ -84,18 +81,17 @@ impl Slice {
         [start..cut.clone(), cut.clone()..end.clone()]
     }
 
-    /// Swaps its segments for what they were `written` as: the output, in any number of runs, and then the remainder.
-    pub fn install(self, runs: &mut Runs, mut written: Vec<Option<Run>>) {
-        let remainder = written.pop().flatten();
+    /// Swaps its segments for what they were written as.
+    pub fn install(self, runs: &mut Runs, [output, remainder]: [Option<Run>; 2]) {
         for (run, count) in self.taken {
             let place = runs.stored.iter().position(|other| Arc::ptr_eq(other, &run)).expect("a run in one merge");
             runs.stored.splice(place..=place, run.slice(count..run.entries.len()));
         }
         let place = runs.merges.iter().position(|merge| merge.id() == self.merge).expect("a merge that is claimed");
         let merge = &mut runs.merges[place];
-        let is_only_run = merge.output.is_none() && self.end.is_none() && written.len() == 1;
-        for mut output in written.into_iter().flatten() {
-            output.layer = (!is_only_run).then(|| *merge.output.get_or_insert(output.layer()));
+        if let Some(mut output) = output {
+            let is_only_slice = merge.output.is_none() && self.end.is_none();
+            output.layer = (!is_only_slice).then(|| *merge.output.get_or_insert(output.layer()));
             runs.stored.push(Arc::new(output));
         }
         runs.stored.extend(remainder.map(|run| Arc::new(Run { layer: Some(self.merge), ..run })));

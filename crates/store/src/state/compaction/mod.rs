@@ -22,9 +22,9 @@ use self::merge::Slice;
 use self::policy::Census;
 pub(super) use self::policy::Use;
 use super::writer::{Errand, Input};
-use super::{Arrangement, Merger, Runs, Shared, loan};
+use super::{Arrangement, Runs, Shared};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
-use crate::{Cut, Key, Store, Trace, hedge};
+use crate::{Cut, Key, Store, Trace};
 
 /// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs.
 const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
@@ -52,6 +52,7 @@ pub(super) enum Lane {
 pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     let (mut stored, store) = (shared.stored.subscribe(), &shared.objects.store);
     let store = if lane == Lane::Unfinished { &store.in_background() } else { store };
+    let errand = if lane == Lane::Large { Errand::FueledMerge } else { Errand::Merge };
     let pause = || PAUSE_PER_ARRANGEMENT * shared.arrangements.lock().len() as u32;
     if stored.changed().await.is_ok() {
         tokio::time::sleep(MAX_PAUSE.min(FIRST_PAUSE_FACTOR * pause())).await;
@@ -72,17 +73,16 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         for (claimed, store) in claimed.into_iter().zip(stores).filter(|(it, _)| !it.is_empty()) {
             let (arrangements, slices): (Vec<_>, Vec<_>) = claimed.into_iter().unzip();
             let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
-            let parts = traces.iter().zip(&slices).map(|(trace, slice)| {
+            prefetch(store, &traces).await;
+            let parts = traces.iter().zip(&slices).flat_map(|(trace, slice)| {
                 let Slice { is_probed, is_truncated, .. } = *slice;
                 slice.ranges().map(|range| Input { trace: trace.clone(), range, is_probed, is_truncated })
             });
-            let may_lend = lane == Lane::Unfinished || lane == Lane::Large && slices[0].is_of_backfill;
-            let mergers = if may_lend { shared.mergers.lock().clone() } else { Vec::new() };
-            match write(&shared, lane, store, Vec::from_iter(parts), &mergers).await {
+            match shared.objects.write_ranges(store, Vec::from_iter(parts), errand).await {
                 Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
                 written => {
-                    for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?) {
-                        slice.install(&mut arrangement.runs.lock(), written);
+                    for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?.as_chunks().0) {
+                        slice.install(&mut arrangement.runs.lock(), written.clone());
                     }
                     shared.replaced.add(&traces);
                 }
@@ -97,31 +97,6 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Writes some slices, and gives the runs of each. The `mergers` do that, if there are any and they answer in time.
-async fn write(
-    shared: &Arc<Shared>,
-    lane: Lane,
-    store: &Store,
-    slices: Vec<[Input; 2]>,
-    mergers: &[Merger],
-) -> Result<Vec<Vec<Option<Run>>>> {
-    let here = async {
-        prefetch(store, &Vec::from_iter(slices.iter().map(|[output, _]| output.trace.clone()))).await;
-        let errand = if lane == Lane::Large { Errand::FueledMerge } else { Errand::Merge };
-        let written = shared.objects.write_ranges(store, slices.concat(), errand).await?;
-        Ok(written.chunks(2).map(<[_]>::to_vec).collect())
-    };
-    let ([slice], false) = (&slices[..], mergers.is_empty()) else { return here.await };
-    let there = async {
-        let merged = loan::merge_at(mergers, shared, store, slice).await;
-        let runs =
-            merged.inspect_err(|error| tracing::warn!(%error, "a merge failed elsewhere, and is done here")).ok()?;
-        tracing::debug!(name: "merged elsewhere", bytes = slice[0].trace.bytes_in_bucket(), "adopted a slice of a merge");
-        Some(Ok(vec![runs]))
-    };
-    hedge(Some(loan::HEDGE_LOAN_AFTER), Box::pin(there), Box::pin(here)).await
 }
 
 /// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on. They come in three
