@@ -584,3 +584,4 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
+- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)

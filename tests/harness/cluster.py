@@ -233,7 +233,10 @@ class Cluster:
 
     def spawn_node(self, argv, log, environment=None):
         """Starts a process that ends with the cluster, and logs to the file `log`.log in its folder."""
-        process = spawn(argv, self.folder / f"{log}.log", signal.SIGKILL, env=self.environment | (environment or {}))
+        # Linux shares the processors among sessions. In ours, a node would compete with all tests and builds, and be starved
+        # beside its peers, which have the session of `up`.
+        options = {"env": self.environment | (environment or {}), "start_new_session": True}
+        process = spawn(argv, self.folder / f"{log}.log", signal.SIGKILL, **options)
         self.spawned.append(process)
         self.clients.callback(process.wait)
         self.clients.callback(process.kill)

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Cluster, Upstream, in_background, refused, until
+from harness import Cluster, Upstream, in_background, refused, seamline, until
 from harness.bucket import etcd, free_ports
 from harness.cluster import BINARY
 from harness.keys import Keys
@@ -97,6 +97,12 @@ def test_sql_takes_only_tls_and_the_right_password(locked, tmp_path):
         with pytest.raises(psycopg.OperationalError, match=saying):
             connect(locked, user, password, **options)
     assert not locked.logged("writes") and not locked.logged(os.environ["PGPASSWORD"])
+
+
+def test_a_local_cluster_ignores_the_certificate_of_another(launch, keys):
+    cluster = launch(environment={"PGSSLROOTCERT": str(keys.ca)})
+    status = seamline("status", "--dir", cluster.folder, env=cluster.environment)
+    assert status.returncode == 0 and "worker-0" in status.stdout, status.stderr
 
 
 def test_a_statement_cant_be_slipped_in_before_tls_or_in_place_of_a_password(locked, keys):

@@ -33,6 +33,12 @@ use tonic::{Request, Status};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The `url` of a worker that `seamline up` has started, made to ignore `PGSSLROOTCERT`, which is then meant for another cluster.
+/// Such a URL has options only if the worker has TLS.
+pub fn local_url(url: &str) -> String {
+    if url.contains('?') { url.to_owned() } else { format!("{url}?sslmode=disable") }
+}
+
 /// One worker, and the credentials for it.
 #[derive(Clone)]
 pub struct Target {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use seamline_client::Target;
+use seamline_client::{Target, local_url};
 use seamline_core::{ClusterId, Epoch, SqlState};
 use seamline_store::Bucket;
 use seamline_store::backup::{self, Copied};
@@ -71,7 +71,7 @@ pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -
             let nodes = Listing::read(&dir).with_context(advice)?.nodes;
             let mut after_flag = nodes.iter().flat_map(|node| &node.argv).skip_while(|word| *word != "--store").skip(1);
             let store = store.or_else(|| after_flag.next().cloned()).context("give the cluster's --store")?;
-            (nodes.into_iter().filter_map(|node| node.sql).collect(), store)
+            (nodes.into_iter().filter_map(|node| node.sql.as_deref().map(local_url)).collect(), store)
         }
     };
     let (store, to) = (open(&store)?, open(&to)?);

@@ -53,7 +53,7 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 async fn show(url: &str, options: &Options) -> Result<()> {
-    let cluster = Cluster::discover(url).await?;
+    let cluster = Cluster::discover(&seamline_client::local_url(url)).await?;
     let nodes = cluster.query("SELECT min(http_address) FROM seamline.nodes").await?;
     let console = style(format!("http://{}", text(&nodes[0], 0)?)).cyan();
     done(format!("Watch it all in the console, at {console}"));

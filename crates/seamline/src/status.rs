@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use seamline_client::Target;
+use seamline_client::{Target, local_url};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::up::listing::Listing;
@@ -69,7 +69,12 @@ pub async fn run(Options { dir, connect, all }: Options) -> Result<()> {
         Some(url) => vec![url],
         None => {
             let advice = || format!("no cluster is running in {}; give its --dir, or --connect URL", dir.display());
-            Listing::read(&dir).with_context(advice)?.nodes.into_iter().filter_map(|node| node.sql).collect()
+            Listing::read(&dir)
+                .with_context(advice)?
+                .nodes
+                .into_iter()
+                .filter_map(|node| node.sql.as_deref().map(local_url))
+                .collect()
         }
     };
     let mut failure = anyhow!("the cluster has no workers");

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
-use seamline_client::Target;
+use seamline_client::{Target, local_url};
 use seamline_store::log::{CommitLog, Mirror};
 use seamline_store::{Bucket, folder_at, forget_store};
 use supervised::Supervised;
@@ -199,7 +199,7 @@ async fn keep_initializing(store: &str) -> Infallible {
 async fn start(nodes: &mut [Supervised], dir: &Path, store: &str) -> Result<()> {
     // Before the coordinators start, or they would warn that a new store holds no cluster.
     let is_prepared = matches!(timeout(INIT_TIMEOUT, init::initialize(store)).await, Ok(Ok(_)));
-    let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.clone()).collect();
+    let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.as_deref().map(local_url)).collect();
     let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
     let serving = join_all(workers.iter().map(async |worker| {
         while timeout(SLOW_START, serves(worker)).await != Ok(true) {

@@ -87,7 +87,10 @@ impl Local {
 
     /// Its workers, and a hold on its processes.
     pub(crate) async fn cluster(&self) -> Result<Cluster> {
-        Ok(Cluster { processes: self.processes.clone(), ..Cluster::discover(&self.url).await? })
+        Ok(Cluster {
+            processes: self.processes.clone(),
+            ..Cluster::discover(&seamline_client::local_url(&self.url)).await?
+        })
     }
 
     /// The most memory that any one worker has been seen to hold.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
-use seamline_client::Target;
+use seamline_client::{Target, local_url};
 use serde::Deserialize;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
@@ -72,7 +72,7 @@ impl Node {
     }
 
     fn as_worker(&self) -> Option<Worker> {
-        Some(Worker { name: self.name.clone(), target: Target::parse(self.sql.as_ref()?).ok()? })
+        Some(Worker { name: self.name.clone(), target: Target::parse(&local_url(self.sql.as_ref()?)).ok()? })
     }
 
     fn flag(&self, flag: &str) -> Option<&String> {
@@ -188,7 +188,9 @@ impl Cluster {
     pub fn back_up(&self, rng: &mut StdRng) -> Result<Child> {
         let url = self.nodes.values().filter_map(|node| node.sql.as_ref()).choose(rng).context("there is no worker")?;
         let mut backup = self.seamline("backup")?;
-        backup.args(["--connect", url, "--store", &self.storage().0, "--to"]).arg(self.logs.with_file_name("backups"));
+        backup
+            .args(["--connect", &local_url(url), "--store", &self.storage().0, "--to"])
+            .arg(self.logs.with_file_name("backups"));
         Ok(backup.stdout(Stdio::piped()).spawn()?)
     }
 
