@@ -76,6 +76,7 @@ class Node(Process):
     def __init__(self, role, number, port, cluster):
         self.role, self.name, self.port = role, f"{role}-{number}", port
         self.folder, self.peak_mib, self.peak_at = cluster.folder / self.name, 0, None
+        self.cpu_ticks = {}  # Of each process that it has been.
         targets, environment = {"peers": port + 3}, {"RUST_BACKTRACE": "1"}
         is_worker = role != "coordinator"
         argv = [BINARY, "worker" if is_worker else role, "--name", self.name, "--dir", self.folder, "--port", port, "--store", cluster.store]
@@ -87,8 +88,6 @@ class Node(Process):
         if cluster.lake and is_worker:
             argv += ["--external", "s3://warehouse", "--external", cluster.catalog]
             environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{cluster.lake.port}", "AWS_SKIP_SIGNATURE": "true"}
-        if cluster.builders:
-            environment |= {"SEAMLINE_LOG": "warn,seamline=info,seamline_dataflow::backfill::offload=debug"}
         if cluster.bucket:
             targets |= {"store": cluster.bucket.port, "log": cluster.bucket.etcd_port}
             environment |= {"AWS_ENDPOINT": f"http://127.0.0.1:{port + 5}", "AWS_SKIP_SIGNATURE": "true"}
@@ -104,6 +103,7 @@ class Node(Process):
         with contextlib.suppress(OSError, AttributeError, TypeError):
             status = Path(f"/proc/{self.child.pid}/status").read_text()
             mib = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) >> 10
+            self.cpu_ticks[self.child.pid] = int(Path(f"/proc/{self.child.pid}/stat").read_bytes().split()[13])
             if mib > self.peak_mib:
                 self.peak_mib, self.peak_at = mib, time.monotonic()
             if mib > 3 * MEMORY_MIB:

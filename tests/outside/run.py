@@ -76,7 +76,7 @@ def watched(nodes, recorder):
             panics = [" ".join(lines[at : at + 2]) for at, line in enumerate(lines) if "panicked at" in line]
             leaks = [line for line in lines if any(word in line for word in (PASSWORD, SECRET, USER_PASSWORD, "hunter2"))]
             fields = {"peak_mib": node.peak_mib, "peak_at": node.peak_at, "limit_mib": MEMORY_MIB, "panics": panics, "leaks": leaks}
-            fields["stored"] = sum("that a scanner has stored" in line for line in lines)
+            fields["cpu_s"] = sum(node.cpu_ticks.values()) / os.sysconf("SC_CLK_TCK")
             recorder.note("node", node=node.name, staged=sum("is being staged" in line for line in lines), **fields)
 
 

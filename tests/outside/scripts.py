@@ -49,7 +49,7 @@ VIEWS = {
             "SELECT count(*) AS n, sum(id % 7) AS s FROM crowd c "
             "WHERE NOT EXISTS (SELECT 1 FROM crowd_keys r WHERE r.k = c.k)",
         ),
-        # These have much state, which backfill-only workers store.
+        # These have much state, so backfill-only workers have much to send back.
         "big_groups": View(172, "SELECT id % 500000 AS g, sum(n) AS a, max(id) AS b FROM crowd GROUP BY 1", DIGEST),
         "big_pairs": View(172, "SELECT c.id AS a, o.k + o.n AS b FROM crowd c JOIN crowd o ON o.id = c.n", DIGEST),
         "big_words": View(

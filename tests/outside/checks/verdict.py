@@ -16,7 +16,7 @@ def reached(history):
     losses = [it for it in history.all("fault") if it.kind in ("kill_worker", "kill_during_load", "spoil_folder")]
     met = [load for load in history.ok("freight") if any(load.start < (it.killed_at or 0) < load.end for it in losses)]
     return {
-        "steps stored by builders": sum(node.stored or 0 for node in history.all("node")),
+        "builders' processor seconds": round(sum(it.cpu_s or 0 for it in history.all("node") if "builder" in it.node)),
         "views with spread keys": len(history.all("built", is_spread=True)),
         "loads": len(history.ok("freight")),
         "loads that went on past a kill": sum(not load.notices for load in met),
