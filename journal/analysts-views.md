@@ -19,7 +19,7 @@ No value and no stored format changed. Each figure is the median of three creati
 | They are compared so too, and not written out as keys first | `discount / total > 0.01`, and its average | 0.83 | 0.52 |
 | `LIKE '%x%'` searches a batch's bytes in one pass, and `lower` maps them in one | two such filters | 0.48 | 0.37 |
 | `extract` and `to_char` of a day's fields are evaluated once for each day (`scalar/days`) | groups by both | 0.34 | 0.26 |
-| `total - coalesce(discount, 0)` has one scale, and so is computed in decimals (`bind/expr/choices`) | monthly totals | 0.42 | 0.26 |
+| `total - coalesce(discount, 0)` has one scale, and so is summed in decimals (`bind/expr/choices`) | monthly totals | 0.42 | 0.26 |
 | A `max` beside a computed text or a sum of floats is [truncated](truncation.md). Its sample is now evaluated within a limit on memory, where it was not evaluated at all. | 72 groups; it stores 0.3 MiB where it stored 8.2, by `EXPLAIN` | 0.90 | 0.76 |
 | Dense lookups of strings are a merge of integers, not a gallop of comparisons (`read/intersect`) | `NOT EXISTS` on UUIDs | 1.29 | 1.04 |
 | All cache lines of a group's totals are prefetched | sums of products, by category and brand | 0.72 | 0.57 |
@@ -43,6 +43,7 @@ Eleven had DuckDB's rows. The twelfth averages a quotient, which DuckDB gives as
 ## What failed
 
 - **Unpacking a lookup's scattered rows 128 blocks at a time,** so that their pages stay in the TLB. Upkeep alone took 0.75, 0.94 and 0.92 core-seconds in 4 s before, and 1.39, 1.03 and 0.89 after. It was withdrawn; the figures above are of a build that still had it.
+- **Rewriting `total - coalesce(discount, 0)` wherever it stands.** That [confused keys of `GROUP BY`](bugs/sum-taken-for-a-key.md), so only the argument of a sum or an average is rewritten now. The figure above is from before that.
 - **Wrong guess:** that the joins were planned badly. With `broadcast_joins = never`, three of them took 7.4 core-seconds against 7.2.
 
 ## What is left

@@ -260,6 +260,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A subscription since an epoch at which its view trailed repeated changes](subscribed-since-a-trailing-epoch.md)
+- [A sum of numerics was taken for another key of `GROUP BY`](sum-taken-for-a-key.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table kept a copy from a history that its database had lost](copy-from-a-lost-history.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)

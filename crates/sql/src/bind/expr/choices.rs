@@ -4,23 +4,39 @@
 
 use recursive::recursive;
 
-use crate::scalar::{Function, Node, Scalar};
+use super::operator::scaled;
+use crate::scalar::{Arithmetic, Function, Node, Scalar};
 use crate::value::Type;
+
+/// The same numeric, computed in decimals, if it is a sum or a difference that has one scale for all rows, as
+/// `total - coalesce(discount, 0)` has. Expressions that differ may give one result, so none may yet be matched with a key of `GROUP BY`.
+#[recursive]
+pub(super) fn of_one_scale(value: &Scalar) -> Option<Scalar> {
+    let Node::Call(Function::Arithmetic(operation), sides) = &value.node else { return None };
+    (value.ty == Type::Numeric && matches!(operation, Arithmetic::Add | Arithmetic::Subtract)).then_some(())?;
+    let inner = [0, 1].map(|side| of_one_scale(&sides[side]));
+    let [a, b] = [0, 1].map(|side| inner[side].as_ref().unwrap_or(&sides[side]));
+    let [a_digits, b_digits] = [Digits::of(a)?, Digits::of(b)?];
+    let scale = a_digits.least_scale.max(b_digits.least_scale);
+    let ty = Type::inferred(a_digits.whole.max(b_digits.whole) + scale, scale);
+    (a_digits.most_scale.max(b_digits.most_scale) == scale && ty != Type::Numeric).then_some(())?;
+    Some(scaled(*operation, &as_decimal(a, ty), &as_decimal(b, ty))?.cast(Type::Numeric))
+}
 
 /// Bounds on the digits of all that such a choice may give.
 #[derive(Clone, Copy)]
-pub(super) struct Digits {
+struct Digits {
     /// The most before the point.
-    pub whole: u8,
+    whole: u8,
     /// The fewest after it, and the most.
-    pub least_scale: u8,
-    pub most_scale: u8,
+    least_scale: u8,
+    most_scale: u8,
 }
 
 impl Digits {
     /// Those of `value`, if it is an integer, a decimal or such a choice.
     #[recursive]
-    pub fn of(value: &Scalar) -> Option<Self> {
+    fn of(value: &Scalar) -> Option<Self> {
         let exactly = |(precision, scale): (u8, u8)| {
             Some(Self { whole: precision.checked_sub(scale)?, least_scale: scale, most_scale: scale })
         };
@@ -49,7 +65,7 @@ impl Digits {
 
 /// The same choice as a decimal of type `ty`, which must have room for its [`Digits`].
 #[recursive]
-pub(super) fn as_decimal(value: &Scalar, ty: Type) -> Scalar {
+fn as_decimal(value: &Scalar, ty: Type) -> Scalar {
     match &value.node {
         Node::Call(Function::Cast, from) if value.ty == Type::Numeric => from[0].clone().cast(ty),
         Node::Call(function @ (Function::Case | Function::Coalesce), arguments) if value.ty == Type::Numeric => {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use recursive::recursive;
 
+use super::choices::of_one_scale;
 use super::operator::compute;
 use crate::rel::{Aggregate, Sort};
 use crate::scalar::{Arithmetic, Calendar, Comparison, Fold, Function, Math, Node, Scalar, Sums};
@@ -41,6 +42,7 @@ impl Folds<'_> {
 
     /// The exact sum: a numeric for integers, and a double for floats.
     pub(super) fn sum(&mut self, value: Scalar) -> Scalar {
+        let value = of_one_scale(&value).unwrap_or(value);
         if value.ty.digits().is_some_and(|(precision, _)| precision <= MAX_SUMMED_PRECISION) {
             return self.fold(Fold::Sum, value);
         } else if let Some(sum) = self.sum_by_scales(&value).or_else(|| self.sum_by_limbs(&value)) {

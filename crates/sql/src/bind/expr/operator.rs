@@ -4,7 +4,6 @@ use seamline_core::Result;
 use sqlparser::ast::BinaryOperator;
 
 use super::array::is_array;
-use super::choices::{Digits, as_decimal};
 use super::coerce::{Value, common_type, meeting};
 use super::library::signatures;
 use super::signature::{describe, undefined};
@@ -50,7 +49,7 @@ fn narrow(literal: &Scalar, to: Type, meeting: Type) -> Option<Scalar> {
 }
 
 /// Addition, subtraction or multiplication of scaled integers, if the result is sure to fit one.
-fn scaled(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
+pub(super) fn scaled(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
     let (a_digits, b_digits) = (a.ty.digits()?, b.ty.digits()?);
     let (result, operands) = match operation {
         Arithmetic::Add | Arithmetic::Subtract => {
@@ -66,17 +65,6 @@ fn scaled(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
     };
     let operands = vec![a.clone().cast(operands[0]), b.clone().cast(operands[1])];
     (result != Type::Numeric).then(|| Scalar::call(Function::Arithmetic(operation), operands, result))
-}
-
-/// A sum or a difference of numerics that has one scale for all rows, as `total - coalesce(discount, 0)` has. It is computed
-/// in decimals, and is a numeric only in its type.
-fn of_one_scale(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
-    matches!(operation, Arithmetic::Add | Arithmetic::Subtract).then_some(())?;
-    let [a_digits, b_digits] = [Digits::of(a)?, Digits::of(b)?];
-    let scale = a_digits.least_scale.max(b_digits.least_scale);
-    let ty = Type::inferred(a_digits.whole.max(b_digits.whole) + scale, scale);
-    (a_digits.most_scale.max(b_digits.most_scale) == scale && ty != Type::Numeric).then_some(())?;
-    Some(scaled(operation, &as_decimal(a, ty), &as_decimal(b, ty))?.cast(Type::Numeric))
 }
 
 /// `extract(epoch FROM span) / 3600` compares with 48 as `span` does with 48 hours. Returns that span and that interval.
@@ -110,8 +98,7 @@ fn as_interval_bound(number: &Value, limit: &Value) -> Option<(Value, Value)> {
 /// Arithmetic on two numbers.
 pub fn compute(operation: Arithmetic, a: Scalar, b: Scalar) -> Scalar {
     let ty = meeting(a.ty, b.ty).expect("two numbers").unbounded();
-    let exact =
-        (ty == Type::Numeric).then(|| scaled(operation, &a, &b).or_else(|| of_one_scale(operation, &a, &b))).flatten();
+    let exact = (ty == Type::Numeric).then(|| scaled(operation, &a, &b)).flatten();
     exact.unwrap_or_else(|| Scalar::call(Function::Arithmetic(operation), vec![a.cast(ty), b.cast(ty)], ty))
 }
 
