@@ -24,6 +24,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
+| [busy-small-sides](busy-small-sides.md) | why a new view's broadcast join can't catch up once it has fallen behind; still open |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [bands-and-arrays](bands-and-arrays.md) | subqueries over a band of time, and joins on arrays |
 | [recursive-views](recursive-views.md) | `WITH RECURSIVE`, unrolled level by level, and built again with more levels |

@@ -51,4 +51,4 @@ Eleven had DuckDB's rows. The twelfth averages a quotient, which DuckDB gives as
 **Twice DuckDB's time is still missed.** The gains are in expressions, and the largest gaps are in state.
 
 - A `min` and a `max` of one column store two sorted copies. That view takes seven times DuckDB's processor time. Reading both ends of one copy would need a backward search for the last live row.
-- The join of four tables may broadcast 560,000 UUIDs of a table that changes all the time. Six such creations under load did not end within 50 s, where others took 2 to 4 s each.
+- The join of four tables may broadcast 560,000 UUIDs of a table that changes all the time. Six such creations under load did not end within 50 s, where others took 2 to 4 s each. [A likely cause](busy-small-sides.md) was traced later.
