@@ -40,6 +40,8 @@ const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
 const ONLY_FAILING_SLOWLY: &[&str] = &["PausesTolerated", "LeftOutForUploads", "LeftOutForLinks"];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
+/// What about one seed in a few hundred brings about, so that both of the large ranges count.
+const RARE: &[&str] = &["RowChunked", "GroupRanOut"];
 
 fn simulate(arguments: &[&str]) -> Output {
     let run = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
@@ -91,10 +93,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));
     let lines = lines.chain(aimed.lines().filter(is_aimed));
-    // About one seed in a few hundred has a row that must be caught up in chunks, so both of the large ranges count.
-    let is_row_chunked = |line: &&str| line.ends_with(" RowChunked");
-    let has_chunked_a_row = governed.lines().filter(is_row_chunked).any(|line| !line.trim().starts_with("0 "));
-    let lines = lines.filter(|line| !(has_chunked_a_row && is_row_chunked(line)));
+    let has_happened_if_governed =
+        |mark: &str| governed.lines().any(|line| is_among(&[mark], line) && !line.trim().starts_with("0 "));
+    let lines = lines.filter(|line| !RARE.iter().any(|mark| is_among(&[mark], line) && has_happened_if_governed(mark)));
     let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));
     let untested: Vec<_> = lines.filter(|line| line.trim().starts_with("0 ")).collect();
     assert!(untested.is_empty(), "these never happened: {untested:?}");
