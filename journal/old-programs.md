@@ -13,4 +13,5 @@ A review listed five things as debt for old programs, and four ways to shorten t
 ## The first build
 
 DataFusion's `sql` feature served only to import `sqlparser`, and nothing called the scalar functions of its five `*_expressions` features. All six are off, and `sqlparser` is a dependency of ours.
+A clean `cargo build --release` then took 92 minutes of processor time, in one run on a crowded AMD EPYC. The earlier estimate was two hours, by no like measurement, so the gain is not known.
 Lowering reads straight to physical plans, which would drop DataFusion's optimizer and catalogs too, was not tried.
