@@ -397,6 +397,12 @@ class Nemesis:
         self.separate(worker := self.worker(), [self.leader()])
         return [worker]
 
+    def deafen_leader(self):
+        """The leader hears no node, and they still hear it. Only `--only` deals this."""
+        leader = self.leader()
+        self.impair((leader.links["peers"], {"one_way": True}))
+        return [leader]
+
     def cut_off_standby(self):
         leader = self.leader()
         [standby] = [node for node in self.nodes.running("coordinator") if node is not leader]

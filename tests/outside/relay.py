@@ -6,6 +6,7 @@ At SIGUSR1 it reads the JSON file RULES, which may impair the link in these ways
 - `rate`: all connections share so many bytes a second;
 - `dead_before`: the connections that were opened before this time are silent;
 - `deaf_to`: so are those that these processes open;
+- `one_way`: nothing reaches the target, while what it sends still passes;
 - `refused`, `status`: HTTP requests that match the pattern get the status.
 
 What was held back passes once the rule is lifted.
@@ -60,12 +61,12 @@ class Connection:
         is_dead = self.opened_at < rules.get("dead_before", 0)
         return is_dead or self.openers.get(pids) or len(data) > rules.get("largest", len(data))
 
-    def forward(self, source, sink):
+    def forward(self, source, sink, is_inbound):
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while True:
                 data = source.recv(NARROW_PIECE_BYTES if "rate" in rules else 1 << 20)
-                while self.is_held(data):
+                while self.is_held(data) or (is_inbound and "one_way" in rules):
                     time.sleep(0.05)
                 now = rules
                 if not data:
@@ -102,7 +103,7 @@ def serve(port, target, path):
             client.close()
             continue
         connection = Connection((client_port, port))
-        for ends in (client, server), (server, client):
+        for ends in (client, server, True), (server, client, False):
             threading.Thread(target=connection.forward, args=ends).start()
 
 

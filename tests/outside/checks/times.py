@@ -18,7 +18,7 @@ STEADY = "abcwr"
 LONE_FAULTS = dict.fromkeys(["kill_worker", "kill_leader", "pause_worker", "pause_leader", "cut_off_standby"], 62)
 LONE_FAULTS |= dict.fromkeys(["kill_during_load", "kill_builder", "pause_builder", "cut_builder"], 62)
 LONE_FAULTS |= dict.fromkeys(["cut_peers", "cut_store", "cut_log", "cut_pair", "cut_from_leader"], 63)
-LONE_FAULTS |= dict.fromkeys(["drop_large_packets", "kill_connections_silently", "refuse_reads", "refuse_writes"], 63)
+LONE_FAULTS |= dict.fromkeys(["drop_large_packets", "kill_connections_silently", "refuse_reads", "refuse_writes", "deafen_leader"], 63)
 PLANNED = ("join", "drain")
 
 
