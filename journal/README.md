@@ -199,6 +199,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
+| [check-of-format-33](check-of-format-33.md) | every promise at `96701e79`, under 616 faults and 5,000 seeds |
 | [last-check](last-check.md) | every promise at `637005d0`, under 635 faults |
 | [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [verdicts-before-the-release](verdicts-before-the-release.md) | Verdicts on each promise, before the first release |

@@ -128,3 +128,12 @@ A model that had written none of these changes reviewed them, by reading. All ot
 | The seeds must reach `SlowWorkerLeftOut` | That happened only by chance in seeds 6500000 to 6500019: nine times, then once, then never, as the rule for slow uploads came to act first. Seeds 6200000 to 6200009 now aim at it, and reach it 20 times. A first try made all uploads slow, and one worker's 2.4 times as slow: the rule excuses that worker, though views were 17 s stale. |
 | The harness starts a revived node in a session of its own | Linux shares processors among sessions. A revived node had to share with all tests and compilers, and its peers under `up` didn't, so it really was starved, and was rightly kept out. That failed `test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again` in 4 of 28 runs on a crowded machine. No limit or assertion changed. |
 | The seeds must reach `GroupRanOut` | It happens in one or two plain seeds in a thousand, and no longer in 0 to 499. It now counts in seeds 1000000 to 1000199 too, where it happens five times, as `RowChunked` already did. |
+
+A model that had written none of these four changes reviewed them, by reading.
+
+| test | verdict |
+| --- | --- |
+| The count of rows scanned | Right, and slightly wider. It accepts one more exact number, which the reference documents. It doesn't check that the view really started on that index. |
+| `SlowWorkerLeftOut` | As strict as before: the rule must act in some seed. The new scenario doesn't demand that its own straggler goes. All of 80 fresh seeds of it passed. |
+| A session for a revived node | As strict. The node now gets the same treatment as its peers. |
+| `GroupRanOut` | As strict in substance: the branch must still be taken under the same audit, in 700 seeds and not 500. |

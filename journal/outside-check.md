@@ -9,7 +9,8 @@ SEAMLINE=../target/release/seamline python -m outside --seed 1 --faults 42 --wor
 python -m outside --timed --only cut_pair join --without hauler   # missed times fail too; these faults, and no large requests
 python -m outside --bucket --without usurper deepener   # on SeaweedFS and etcd; without two of the clients
 python -m outside --mix towers --small-disk --partitions 16   # long keys under views that are built again; a disk that fills, which takes root
-python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in up to 40 ways
+python -m outside --mix large --builders 2 --upgrade-from OLD   # hot keys, long loads, Iceberg and recursion: see check-of-format-33.md
+python -m outside --judge HISTORY --doctor              # judge a history again, then falsify it in up to 55 ways
 python -m outside.campaign FOLDER --seeds 1 40 --at-once 3 --brief --faults 50   # many seeds in eight shapes, with short faults
 python -m outside.campaign FOLDER                       # the sum of their verdicts, for each run and each row
 ```
