@@ -24,6 +24,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
+| [busy-small-sides](busy-small-sides.md) | why a new view's broadcast join can't catch up once it has fallen behind; still open |
 | [moving-bounds](moving-bounds.md) | comparing rows with an aggregate of their own group; small numerics |
 | [bands-and-arrays](bands-and-arrays.md) | subqueries over a band of time, and joins on arrays |
 | [recursive-views](recursive-views.md) | `WITH RECURSIVE`, unrolled level by level, and built again with more levels |
@@ -62,7 +63,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [overlapping-commits](overlapping-commits.md) | two commits in flight, a short first epoch after a loss, and idle workers |
 | [shipments](shipments.md) | backfills' output, apart from barriers and commits |
 | [stored-shipments](stored-shipments.md) | senders store a backfill's output, and send pointers |
-| [builders](builders.md) | workers that own nothing store and merge a backfill's output |
+| [builders](builders.md) | workers that own nothing store and merge a backfill's output: built, timed and withdrawn |
 | [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [shadows](shadows.md) | building a view again, unseen, when that beats catching up or its plan is outgrown |
@@ -133,7 +134,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
 | [day-on-120](day-on-120.md) | the same on 120: one key for all probes, deletions through one gateway, and hot keys whose owners seemed slow |
-| [day-on-24](day-on-24.md) | The whole day on 24 machines after the redesign, and why its faults cost so much |
+| [day-on-24](day-on-24.md) | Four runs of the whole day on 24 machines, why its faults cost so much, and a cut of power |
 | [day-on-one-machine](day-on-one-machine.md) | the whole day on one machine |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 
@@ -208,6 +209,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [testers-of-format-29](testers-of-format-29.md) | independent tests of format 28's code, and of the fixes that came with format 29 |
 | [testers-of-format-28](testers-of-format-28.md) | independent tests of the fixes that came with format 28 |
 | [testers-of-586a21a3](testers-of-586a21a3.md) | independent tests of `586a21a3` |
+| [first-reading](first-reading.md) | a model that knew nothing of the project followed the manual, and explained the known issues back |
 | [seeded-checks](seeded-checks.md) | two checks that a new statement or function must join |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |

@@ -223,7 +223,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
-- [A slow scanner held up every step of a large partition](slow-scanner-held-every-split-step.md)
 - [A slowdown near capacity made the oldest views late](slowdown-near-capacity-hit-the-oldest.md)
 - [A small message of huge numbers held up its table for minutes](huge-numbers-in-a-message.md)
 - [A small worker failed a ready view for good](small-worker-failed-a-view-for-good.md)
@@ -260,6 +259,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A subscriber that came during a replacement was ended by it](subscriber-during-a-replacement.md)
 - [A subscriber that resumed across a replacement got other columns, and one that stayed could be ended for none](resumed-with-other-columns.md)
 - [A subscription since an epoch at which its view trailed repeated changes](subscribed-since-a-trailing-epoch.md)
+- [A sum of numerics was taken for another key of `GROUP BY`](sum-taken-for-a-key.md)
 - [A sum over a very large join wrapped](sums-wrapped.md)
 - [A table kept a copy from a history that its database had lost](copy-from-a-lost-history.md)
 - [A table of 1,600 narrow columns was stored a row to a block](blocks-of-many-columns.md)
@@ -434,7 +434,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
 - [One slow read stopped a retention for twenty times as long](retention-paused-by-a-hiccup.md)
-- [One small scanner was given all owners' merges](small-scanner-took-all-merges.md)
 - [One spare whose read hung ended all mending of spares](hung-spare-ended-the-scrub.md)
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
@@ -586,3 +585,4 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
+- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)
