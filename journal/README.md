@@ -196,6 +196,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes since `586a21a3` cost |
 | [cost-of-format-31](cost-of-format-31.md) | what its changes gain and cost together, against the last release |
 | [cost-of-format-32](cost-of-format-32.md) | what the redesign gains and costs, on a quiet machine |
+| [figures-of-0.33](figures-of-0.33.md) | every run behind the benchmarks of 0.33.0, beside 0.30.0, the baseline and DuckDB |
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |

@@ -3,6 +3,139 @@
 Each figure here is true only of the commit that it names. [BENCHMARKS.md](../BENCHMARKS.md) has today's.
 Unless stated, the cluster is 4 workers of 2 threads on 8 cores, with 100,000 changes a second and 30 standing views.
 
+## Before 0.33.0
+
+These were in BENCHMARKS.md until 0.33.0. Figures are of `637005d0`, unless they name another commit. **Those marked † are of the earlier `78d33489`,** and were not repeated. "The release" is 0.24.0 (`0a942d44`), run with `--binary`, and "the baseline" is `cd563f6`, the first commit that did the whole job.
+A list of figures has one for each run, and each run has a fresh seed. Answers were exact unless stated. A figure in bold misses its goal.
+
+Unless stated, the machine is a 32-core AMD EPYC VM with 128 GiB, all touched once beforehand. The standard run had it to itself. The others ran several at a time, each on its own cores.
+Most stores were in memory, as were all in [the runs of `f44026da`](cost-of-format-32.md#with-all-the-changes); the earlier standard runs had theirs on disk.
+
+### The standard run, before 0.33.0
+
+| | Seamline | DuckDB | the release | the baseline | Flink |
+| --- | --: | --: | --: | --: | --: |
+| all eight views, s | `f44026da`: **4.74, 5.39,** 4.49 | 5.33, 4.66, 4.72 | 7.93, 6.68, 7.58 | | |
+| most staleness, s | `f44026da`: 1.14, 1.11, 1.12 | | 1.35, 1.44, 1.46 | | |
+| a worker's peak memory, MiB | `f44026da`: 2314, 2314, 2220 | | 2299, 2283, 2280 | | |
+| all eight with `--rows 20000000`, s | `637005d0`: 1.58, 1.47, 1.19 | 0.57† | 2.66, 2.44, 1.86 | 4.56, 7.19, 5.28 | 43.1† |
+
+The goal is to be no slower than DuckDB, and **it is not shown to be met.** The medians are level, but `f44026da` ran later than the other columns, with `--check-one-copy` and its store in memory.
+[`637005d0`](#at-637005d0), which ran in turn with DuckDB, took 1.06 times as long as it.
+
+With text keys in little memory (`--variant text-keys --rows 20000000 --workers 2 --threads 2 --memory 512MiB`), `f44026da` takes 11.6, 11.0 and 9.6 s for the eight.
+
+### Other views, before 0.33.0
+
+Each query is built as a new view while every table changes, and is compared with DuckDB's answer. The goal is twice DuckDB's time: for the first three suites in all,
+and for the others view by view, plus 0.3 s in `stateful` and 0.5 s in the last two. **All miss it.**
+
+| `peers/run` | views | Seamline, s | DuckDB, s | ratio | views that meet it |
+| --- | --- | --: | --: | --: | --: |
+| `tpc tpcds`† | TPC-DS's 99, at scale 10 on 8 cores | 108.2 | 19.8 | **5.5** | |
+| `tpc tpch`† | TPC-H's 22, on a busy host | 34.2 | 6.3 | **5.4** | |
+| `tpc everyday`† | [22 everyday ones](../tests/tpch/everyday.sql) | 33.9 | 15.7 | **2.2** | |
+| `tpc stateful --cores 4` | [9 with much state](../peers/stateful.sql) | 8.1, 10.1, 8.7 | 3.3, 3.9, 3.4 | 2.5, 2.6, 2.6 | **6, 4, 5** |
+| `payments` | 10, of wide rows with random keys, under 100,000 changes a second on 4 cores | 40.2, 22.7, 22.6 | 3.8, 3.8, 3.4 | 10.5, 5.9, 6.6 | **1, 2, 2** |
+| `tickets` | 10, beyond memory, under 25,000; **two were refused,** and aren't counted | 88.9 | 1.7 | 51 | **0** |
+
+One row of TPC-DS's q49 differed in a rank, as before, where DuckDB divides in floats. Its q39 alone took 22.6 s. Both TPC ratios are worse than [the 3.9 to 4.6 of an older commit](#tpc-ds-and-tpc-h), which had its machines to itself.
+`payments` and `tickets` shared a disk with other runs. During one view of `tickets`, the cluster took only 69% of its load. Its joins were planned by [a rule that is gone](random-keys.md), and may now be slower.
+
+### What a change costs under 900 views, before 0.33.0
+
+```sh
+seamline bench --workers 2 --threads 2 --memory 8GiB --rows 5000000 --rate 25000 --standing 900 \
+    --scenario steady --seconds 60 --views speeding --check-one-copy    # checks one standing view of each family
+```
+
+The runs of earlier commits than `f44026da` had `--seconds 36`. The scattered ones have `--workers 1 --memory 1GiB --rows 4000000 --rate 5000 --seconds 40`.
+
+| | all nodes' processor time, µs | bytes written | most staleness, s | building the 900, s |
+| --- | --: | --: | --: | --: |
+| the goal | 20 | 400 | 5 | 150, at 140M rows |
+| 5M rows, at `f44026da` | **26.8, 28.5, 26.9** | **617, 608, 615** | 1.10, 1.14, 1.12 | 13, 13, 12 |
+| the same in the release | 64, 60, 59 | 1063, 1040, 1055 | 2.90, 2.79, 2.85 | 52, 49, 50 |
+| 50M rows, at `637005d0` | **44, 46, 45** | **599, 702, 593** | 1.94, 2.17, 1.54 | 71, 82, 76 |
+| 140M rows, on disk, at `637005d0` | **44, 46** | **698, 547** | 4.71, 2.38 | **196, 223** |
+| `--variant diverse`, whose views share little, at `f44026da` | 54.5, 57.3, 58.6 | 1298, 1256, 1276 | 2.27, 2.42, 2.50 | 32, 33, 30 |
+| the same in the release | 168 | 2318 | 15.71 | 109 |
+| `--variant scattered`, where any key may change, at `f44026da` | 153, 156, 155 | 3084, 2931, 2872 | 2.03, 2.37, 1.78 | 34, 33, 31 |
+
+- At `637005d0`, a change took 1.2 times the processor time at 140M rows that it did [at 5M](#at-637005d0). The goal is at most 1.3.
+- Diverse views should cost half of what they did in the release. They do against this one run of it, but not against the median of [three earlier ones](#beside-the-release), of 98 to 121 µs.
+- A nearly empty epoch (`--rate 100 --rows 1000000`) takes **59, 54 and 58** ms; in the release, 172, 142 and 127. The goal is 50.
+- `peers/run nexmark`†, on four cores of a crowded machine: the geometric mean of its 23 queries is **350, 365 and 354** thousand events a core-second. The goal is twice the release's 305, 263 and 321.
+  The slowest query reaches 153,000 or more, against a goal of 100,000.
+
+### Freshness under load, before 0.33.0
+
+The goal is 3 s in the first two rows, and 5 s in the others. Those have `--workers 2 --threads 1 --rows 100000000 --standing 60 --check-one-copy`.
+**The machine of the runs marked † ran out of memory several times,** as too many shared it. That ended [some runs](#runs-that-ran-out-of-memory), and may have slowed others, here and in the next section.
+
+| `seamline bench` | most staleness, s | new views |
+| --- | --: | --- |
+| `--scenario whole-day --seconds 150 --workers 1 --threads 4 --memory 16GiB --rows 140000000 --rate 6250 --standing 900`† | 1.42 | all 40: the median in 1.3 s, the slowest in 12.5 |
+| `--variant sliding --scenario steady --seconds 300 --workers 2 --threads 1 --rows 10000000 --rate 25000 --standing 900 --views speeding --check-one-copy` | 2.87 | ready |
+| `--scenario slow-store --copies 2 --private`† | 3.11, 3.27 | all 16 |
+| `--scenario load-steps --copies 2 --together`† | 3.86, 4.95 | all 16 |
+| `--copies 4 --private`† | 3.35 | all 32 |
+| `--scenario heavy-load --views region_daily --copies 8 --private`† | **541, 73, 106** when they were killed, unchecked | in the first, **6 of 8 refused** |
+
+**An hour of 900 views has not held.** With `--seconds 3600`† on a crowded machine, 53 views of the `sliding` run trailed from minute 16 and never advanced. It was stopped at minute 42, unchecked.
+
+### Machines that fail, slow down, come and go, before 0.33.0
+
+The load is half of the capacity that each run measures at its start, which was 0.7M to 1.4M changes a second. The store is a folder.
+
+```sh
+seamline bench --scenario disturbed --disturbance kill --seconds 20 --workers 6 --threads 1 --memory 2GiB \
+    --rows 6000000 --standing 300 --views lane_market --check-one-copy
+```
+
+A run fails unless its new view is ready, and within 60 s of the disturbance's end all views are fresh and all workers have their shares. These are of the unreleased code, on a busy host,
+at capacities of 0.8M to 1.2M. [The journal](disturbances.md) has every run.
+
+| `--disturbance` | most staleness, s | settled after, s | at `c3fd426b` |
+| --- | --: | --: | --- |
+| `rolling-restart` | 4.1, **6.9,** 4.4, **54** | 0, 0, 0, **over 60** | **18 and 61 s stale when they were stopped** |
+| `half-speed` | 4.6, 4.7, 3.5 | 5.6, 5.6, 5.7 | **5.5** |
+| `kill-zone`, with `--seconds 35` | 2.8, 3.5, **5.3** | 0, 0, **over 60** | **45 s stale when it was stopped** |
+| `kill` | 4.1 | 0 | |
+| `join` | 3.3 | 0 | |
+| `none` | 3.0 | 0 | 3.4, **5.4** |
+
+The run of 6.9 s shared its cores. The two that didn't settle had a compiler on the machine's other cores. These runs are †:
+
+| `--disturbance` | most staleness in runs that ended exact, s | in runs whose new view failed or wasn't ready: around the disturbance; in all |
+| --- | --: | --: |
+| `drain` | 2.7, 3.0, 3.0 | |
+| `join` | 2.8, 2.7 | **140; 141** |
+| `kill-leader` | 2.8, 2.6 | 4.1; **67** |
+| `kill` | 4.1, **10.5** | 3.0; **28** |
+| `silence` | **5.6, 6.6** | |
+| `silence-leader` | **5.4** | |
+| `fifth-speed`, whose goal is 8 s and not 5 | 5.3, **8.3** | |
+
+### Serving, beside PostgreSQL, before 0.33.0
+
+`taskset -c 0-3 peers/run serving`† puts two workers, or PostgreSQL 15, and their clients on the same four cores. Reads come from 50 connections of pgbench, and batches have 10,000 statements.
+The host was busy, and PostgreSQL's own rate varied twofold.
+
+| | thousands a second | percent of PostgreSQL's | goal |
+| --- | --: | --: | --: |
+| a row by key | 9.0, 6.6, 14.6 | **60, 52, 47** | 100 |
+| the latest 20 by an index | 8.7, 6.5, 13.7 | 72, 58, 65 | 50 |
+| a row joined by keys | 6.5, 5.5, 10.1 | **40, 31, 39** | 50 |
+| `INSERT`, from psycopg | 36, 34, 50 | 102, 104, 97 | 50 |
+| from JDBC | 90, 87, 148 | 132, 113, 116 | 50 |
+| `ON CONFLICT`, from psycopg | 30, 31, 54 | 71, 63, 78 | 50 |
+| from JDBC | 19, 33, 35 | 51, 72, **49** | 50 |
+| `UPDATE`, from psycopg | 32, 38, 56 | 80, 62, 112 | 50 |
+| from JDBC | 13, 20, 37 | **33, 46,** 53 | 50 |
+
+During backfills, 99% of reads by key took at most **27, 26 and 20** ms; the goal is 10. In three more runs, on a crowded machine, the first three rows were only **29 to 37, 38 to 52, and 29 to 35** percent.
+
 ## At 637005d0
 
 [Later runs](cost-of-format-32.md#with-all-the-changes) have replaced these. The standard run had its store on disk, and ran in turn with DuckDB, which took 5.33, 4.66 and 4.72 s.
