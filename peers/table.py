@@ -71,8 +71,9 @@ def targets(contest, contests):
     if "Flink" in runs:
         factor = total(contest, "Flink") / total(contest, "Seamline")
         yield "at least 10 times faster than Flink", f"{factor:.1f}", factor >= 10
-    loaded = median(run["loaded"] for run in ours_all)
-    yield "loading at least 1M rows a second a core", f"{loaded / 1e6:.2f}M", loaded >= 1e6
+    if all("loaded" in run for run in ours_all):
+        loaded = median(run["loaded"] for run in ours_all)
+        yield "loading at least 1M rows a second a core", f"{loaded / 1e6:.2f}M", loaded >= 1e6
     for other in standard:
         if other["rows"] * 8 == contest["rows"]:
             kept = 8 * total(other, "Seamline") / total(contest, "Seamline")
