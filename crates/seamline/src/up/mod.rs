@@ -199,8 +199,8 @@ async fn keep_initializing(store: &str) -> Infallible {
 async fn start(nodes: &mut [Supervised], dir: &Path, store: &str) -> Result<()> {
     // Before the coordinators start, or they would warn that a new store holds no cluster.
     let is_prepared = matches!(timeout(INIT_TIMEOUT, init::initialize(store)).await, Ok(Ok(_)));
-    let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.as_deref().map(local_url)).collect();
-    let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
+    let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.clone()).collect();
+    let workers = urls.iter().map(|url| Target::parse(&local_url(url))).collect::<Result<Vec<_>>>()?;
     let serving = join_all(workers.iter().map(async |worker| {
         while timeout(SLOW_START, serves(worker)).await != Ok(true) {
             sleep(WATCH_EVERY).await;
