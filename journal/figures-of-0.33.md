@@ -20,7 +20,7 @@ suite.py --data DIR --limit 230 12:standard,duckdb,kill 6:steady,scattered 6:div
 
 `52283bc1` is 0.33.0 before [storing and merging on backfill-only workers](builders.md) was withdrawn. None of these runs had such a worker.
 
-**The machine's speed varied by nearly a factor of two.** DuckDB took 5.3 to 8.9 s for the same rows. In the six runs, the VM's cores waited 136, 32, 27, 9, 0.4 and 0.3 s for the host's.
+**The machine's speed varied by a factor of 1.7.** DuckDB took 5.3 to 8.9 s for the same rows. In the six runs, the VM's cores waited 136, 32, 27, 9, 0.4 and 0.3 s for the host's.
 The slow spells fell mostly on 0.30.0, so ratios of medians would overstate the gains. The last pair is the fairest. The limit of 230 s was too short for two of 0.30.0's rounds.
 
 ```text
