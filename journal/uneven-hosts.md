@@ -87,3 +87,9 @@ Only following can fall behind without harm to the epochs. So such a worker stil
 - All tests marked `timed`, above all those of slow workers and drains in `tests/capacity/test_freshness.py`. On a crowded machine every worker counts as starved.
   A worker at a cap also reads a higher speed once fewer turns run, so it may be left out later than before.
 - The simulation's nine hundred seeds. Its regression seeds and 6500000 to 6500019 pass, as do the tests of the leader, the executor and the cluster on the virtual clock.
+
+## After the release's benchmarks
+
+With one of six workers at half speed, [two runs of three failed](figures-of-0.33.md), and in one the new view was not ready after two minutes. Runs of earlier releases had settled.
+Our guess is that the starved worker now keeps up with its epochs, so it isn't left out, and has next to nothing for its scans. [On 24 machines](day-on-24.md#where-new-views-time-goes) the last worker's scans were slow too.
+Nobody has run the same hosts with and without the rule. That comparison comes first, and the rule should go if it loses.
