@@ -4,6 +4,7 @@ import json
 import socket
 import struct
 import urllib.request
+from concurrent.futures import wait
 from urllib.parse import urlsplit
 
 import psycopg
@@ -62,7 +63,8 @@ def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, sta
                 without_secret.sendall(struct.pack("!4i", 16, 80877102, pid, 0))
                 assert without_secret.recv(1) == b""
             assert activity(watcher, pid)[0] == "active"
-            victim.cancel_safe()
+            # A request can be lost: see docs/known-issues.md.
+            until(lambda: victim.cancel_safe() or wait([running], 2).done, "the query is cancelled")  # noqa: B023
             with refused("57014"):
                 running.result()
             assert victim.execute("SELECT 1").fetchone() == (1,)
