@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness import in_background, refused, until
+from harness.marks import known_issue, shows_bug
 from harness.relay import Relay
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
@@ -49,10 +50,12 @@ def test_a_session_is_listed_cancelled_and_terminated_from_another_worker(cluste
         assert watcher.execute("SELECT pg_cancel_backend(%s), pg_cancel_backend(NULL)", [pid]).fetchall() == [(False, None)]
 
 
+@known_issue("a cancel request can be lost on a cluster that has just started", strict=False)
 def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, stack):
     """As behind a load balancer, which the relay stands for."""
     ports = [urlsplit(worker.sql).port for worker in cluster.workers]
     balancer, url = stack.enter_context(Relay()), "postgresql://seamline@{}/seamline"
+    lost = []
     for own, other in [(0, 1), (0, 2), (1, 0), (2, 2)]:
         balancer.port = ports[own]
         with psycopg.connect(url.format(balancer.address), autocommit=True) as victim, cluster.connect() as watcher:
@@ -63,11 +66,15 @@ def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, sta
                 without_secret.sendall(struct.pack("!4i", 16, 80877102, pid, 0))
                 assert without_secret.recv(1) == b""
             assert activity(watcher, pid)[0] == "active"
-            # A request can be lost: see docs/known-issues.md.
-            until(lambda: victim.cancel_safe() or wait([running], 2).done, "the query is cancelled")  # noqa: B023
+            victim.cancel_safe()
+            if not wait([running], 10).done:
+                lost.append((own, other))
+                victim.cancel_safe()
             with refused("57014"):
                 running.result()
             assert victim.execute("SELECT 1").fetchone() == (1,)
+    with shows_bug():
+        assert not lost
 
 
 def test_a_query_of_the_console_can_be_cancelled(cluster):
