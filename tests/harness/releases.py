@@ -42,6 +42,11 @@ def release_of_format_31():
     return _running(_binary("SEAMLINE_FORMAT_31", "e863ec0b"))
 
 
+def release_of_format_33():
+    """The same, for format 33."""
+    return _running(_binary("SEAMLINE_FORMAT_33", "c49b8290"))
+
+
 def first_release():
     """The same, for the first of all."""
     return _running(_binary("SEAMLINE_RELEASED", "0a942d44"))

@@ -17,7 +17,7 @@ use seamline_core::{Commit, Result, SqlState};
 use serde::de::DeserializeOwned;
 
 /// The version that is written. It rises with the first change to a stored form after a release.
-pub const VERSION: u32 = 33;
+pub const VERSION: u32 = 34;
 /// The first version that was released.
 pub(crate) const POSITIONAL: u32 = 24;
 
