@@ -144,6 +144,14 @@ pub struct Read {
     pub columns: Vec<usize>,
 }
 
+impl Read {
+    /// The columns that it returns or tests.
+    pub fn used_columns(&self) -> impl Iterator<Item = usize> {
+        let tested = self.selection.filter.iter().flat_map(|filter| filter.columns());
+        self.columns.iter().chain(tested).copied().chain(self.selection.pins.iter().map(|pin| pin.column))
+    }
+}
+
 /// A column, and a few values: as a rule, the only ones that it can have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {

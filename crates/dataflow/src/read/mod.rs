@@ -200,11 +200,8 @@ impl Reader {
 
     /// [`Self::check`] for a read, which also must use no column that lacks its source's values.
     pub async fn check_read(&self, commit: &Commit, catalog: &Catalog, read: &Read) -> Result<()> {
-        let Read { relation, selection, columns } = read;
-        self.check(commit, catalog, *relation).await?;
-        let tested = selection.filter.iter().flat_map(|filter| filter.columns());
-        let used = columns.iter().chain(tested).copied().chain(selection.pins.iter().map(|pin| pin.column));
-        catalog.get(*relation).map_or(Ok(()), |table| table.check_followed(used))
+        self.check(commit, catalog, read.relation).await?;
+        catalog.get(read.relation).map_or(Ok(()), |table| table.check_followed(read.used_columns()))
     }
 
     /// Fails if the relation is not ready at `commit`, or if its query fails then.

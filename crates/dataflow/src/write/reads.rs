@@ -4,6 +4,8 @@
 //!
 //! So it might as well have run at that instant. A relation that no epoch has changed since the read passes unread. Otherwise the owners
 //! repeat the read and compare digests. If it is too large for that, it counts as a read of the whole relation, and fails.
+//!
+//! A view's rows may stay the same while it becomes unreadable, as when a new row fails its query. That is a conflict too.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +17,7 @@ use seamline_store::{ArrangementId, Key, Trace, retry};
 use super::rest::Turn;
 use super::search::Searches;
 use super::{Resolved, Writer};
-use crate::graph::{Finalizer, pending_of, rows_of};
+use crate::graph::{Finalizer, errors_of, pending_of, rows_of};
 use crate::host::pages;
 use crate::selection::Selector;
 
@@ -35,10 +37,13 @@ impl Writer<'_> {
         reads.iter().for_each(|seen| groups.entry((seen.read.relation, seen.epoch)).or_default().push(seen));
         // All are tried, so that their searches run at the same time.
         for ((relation, epoch), reads) in groups {
-            let vote = Ok(self.has_changed(relation, epoch, resolved).into());
-            if self.exchange.vote(vote, Vec::new()).await?.0? > 0 {
-                verdict = verdict.and(self.repeat(&reads, turn, resolved, searches).await?);
-            }
+            let is_readable = self.check_readable(relation, &reads, turn, resolved).await;
+            let vote = is_readable.map(|()| self.has_changed(relation, epoch, resolved).into());
+            let outcome = match self.exchange.vote(vote, Vec::new()).await?.0 {
+                Ok(1..) => self.repeat(&reads, turn, resolved, searches).await?,
+                sum => sum.map(drop),
+            };
+            verdict = verdict.and(outcome);
         }
         for Seen { read, .. } in reads {
             searches.conclude(read.relation, &read.selection.filter, &verdict, self.barrier.at);
@@ -50,6 +55,50 @@ impl Writer<'_> {
     /// Whether a relation may have other rows here than it had at `epoch`.
     fn has_changed(&self, relation: RelationId, epoch: Epoch, resolved: &Resolved) -> bool {
         self.state.last_change_of(relation).unwrap_or(self.start) > epoch || self.is_outdated(relation, resolved)
+    }
+
+    /// Fails if this worker knows why these `reads` of a relation would: it, or one beneath it, is not ready, or has errors or rejects.
+    async fn check_readable(
+        &self,
+        relation: RelationId,
+        reads: &[&Seen],
+        turn: Turn,
+        resolved: &Resolved,
+    ) -> Result<()> {
+        if let Some(read) = self.catalog.get(relation) {
+            self.catalog.upstream_types(read)?;
+            read.check_followed(reads.iter().flat_map(|it| it.read.used_columns()))?;
+        }
+        for id in self.catalog.with_all_upstream(relation) {
+            let Some(beneath) = self.catalog.get(id) else { continue };
+            let faults = if !beneath.is_ready() {
+                return Err(concurrent_update());
+            } else if beneath.view().is_some() {
+                self.state.trace(errors_of(id))
+            } else if beneath.is_blocked_by_rejects() {
+                let (rejects, none) = (beneath.rejects_id(id), Default::default());
+                resolved.changes.get(&rejects).unwrap_or(&none).applied_to(&self.state.trace(rows_of(rejects)))
+            } else {
+                continue;
+            };
+            if !faults.is_blank() && turn.run(self.has_rows(&faults)).await? {
+                return Err(concurrent_update());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether any rows remain of a trace whose runs may cancel each other.
+    async fn has_rows(&self, trace: &Trace) -> Result<bool> {
+        let (all, mut next) = (Selector::default(), Some(Key::default()));
+        while let Some(from) = next {
+            let page = retry(|| all.page(self.host, trace, from.clone(), pages::MOST_BYTES, None)).await?;
+            if page.rows.iter().any(|rows| !rows.is_empty()) {
+                return Ok(true);
+            }
+            next = page.next;
+        }
+        Ok(false)
     }
 
     /// Whether a relation's stored rows may lack the effect of a write.

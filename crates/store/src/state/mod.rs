@@ -386,6 +386,11 @@ impl State {
         self.last_changes.get(&relation).copied()
     }
 
+    /// Counts a relation as changed in `epoch`, even if it has no rows, as when it has been built anew.
+    pub fn note_change(&mut self, relation: RelationId, epoch: Epoch) {
+        self.last_changes.insert(relation, epoch);
+    }
+
     /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as its retention
     /// says. One that is new starts here. [`Self::keep_backlogs`] must follow.
     pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Retention)>) {
