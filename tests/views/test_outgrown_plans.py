@@ -73,3 +73,25 @@ def test_a_broadcast_join_on_a_costly_key_is_replaced_before_its_first_rescan(la
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
     until(lambda: "broadcast" not in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v")), "its join is partitioned")
     assert cluster.sql("UPDATE members SET points = 1", "SELECT sum(id) AS ids, sum(points) FROM v") == [(55, 10)]
+
+
+def test_a_new_view_whose_rescans_never_catch_up_starts_again_with_partitioned_joins(launch):
+    """Each change to the small table has the large one scanned. A costly key makes that as slow as wide rows do."""
+    cluster, key = launch(workers=1, threads=2), "length(repeat(md5(id::text), 200) || id) % 50"
+    cluster.sql(
+        "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales SELECT generate_series(1, 500000)",
+        "CREATE TABLE shops (shop int PRIMARY KEY, tier int); INSERT INTO shops SELECT generate_series(0, 49), 0",
+    )
+    create = (
+        f"CREATE MATERIALIZED VIEW v AS SELECT id, tier FROM sales JOIN shops ON shop = {key} WHERE id % 1000 = tier"
+    )
+    assert "broadcast" in str(cluster.sql(f"EXPLAIN {create}"))
+    cluster.sql("SET background_ddl = on", create)
+
+    def is_ready_despite_a_change():
+        cluster.sql("UPDATE shops SET tier = tier + 1 WHERE shop = 6")
+        return cluster.view("v").state == "ready"
+
+    until(is_ready_despite_a_change, "the view is ready")
+    assert "broadcast" not in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v"))
+    assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []

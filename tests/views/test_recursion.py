@@ -230,13 +230,16 @@ def test_a_view_that_is_refused_more_levels_says_why_and_tries_again_when_refres
     paths = """WITH RECURSIVE r AS (SELECT 0 AS n, repeat('-', 400) AS path UNION ALL
         SELECT b, path || b FROM r JOIN edges ON a = n) SELECT count(*) FROM r"""
     # The paths are as many as Fibonacci's numbers: few in 16 levels, and millions in 32.
-    cluster.sql(*TABLES, "INSERT INTO edges VALUES (0, 0, 1), (1, 1, 0), (2, 1, 1)")
-    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {paths}")
+    cluster.sql(*TABLES, f"CREATE MATERIALIZED VIEW v AS {paths}")
+    cluster.sql("INSERT INTO edges VALUES (0, 0, 1), (1, 1, 0), (2, 1, 1)")
     with refused("53000", "needs more levels, and is refused them: its recursive query may never end"):
         cluster.sql("SELECT * FROM v")
     assert cluster.sql("DELETE FROM edges", "SELECT * FROM v") == [(1,)]
     link(cluster, 0, 19)
     assert cluster.sql("REFRESH MATERIALIZED VIEW v", "SELECT * FROM v") == [(21,)]
+    cluster.sql("DROP MATERIALIZED VIEW v; TRUNCATE edges; INSERT INTO edges VALUES (0, 0, 1), (1, 1, 0), (2, 1, 1)")
+    with refused("53000", "may never end"):
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {paths}")
 
 
 @pytest.mark.parametrize(

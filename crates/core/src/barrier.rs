@@ -184,8 +184,8 @@ pub struct Pace {
 /// The rows a second that each producer steadily sends, by its table and its name.
 pub type ProducerRates = BTreeMap<(RelationId, String), f64>;
 
-/// A ready view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outgrown {
     /// The view.
     pub view: RelationId,

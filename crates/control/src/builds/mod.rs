@@ -215,7 +215,8 @@ impl Builds {
         let times = (conditions.elapsed, conditions.data_epoch.map(|epoch| epoch.period));
         steps.shed.extend(self.owners.observe(times, reports, (catalog, trailing)));
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut refusals = Vec::new();
+        let (mut refusals, mut new_plans) = (Vec::new(), Vec::new());
+        let outgrown = BTreeMap::from_iter(reports.iter().flat_map(|report| &report.outgrown).map(|it| (it.view, it)));
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -224,6 +225,12 @@ impl Builds {
                 ViewState::Ready { .. } if trailing.contains(&id) => (parts[0].stage, true),
                 _ => continue,
             };
+            // Nobody reads it yet, so it needs no shadow. A recursive view is thus ready only with the levels that its data needs.
+            if !is_ready && let Some(&outgrown) = outgrown.get(&id) {
+                outdated.push(id);
+                new_plans.push(Definition::Outgrow(outgrown.clone()));
+                continue;
+            }
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
             let is_last = stage + 1 == parts[0].stages;
             let stays_out = |upstream| {
@@ -338,7 +345,7 @@ impl Builds {
             let mut after = catalog.clone();
             steps.definitions.iter().for_each(|definition| after.apply(definition));
             steps.definitions.extend(fail_or_requeue(&after, &stuck, outdated));
-            steps.definitions.extend(refusals);
+            steps.definitions.extend(refusals.into_iter().chain(new_plans));
         }
         steps
     }

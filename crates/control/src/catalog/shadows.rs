@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use seamline_core::catalog::{Cause, Definition, Relation, Shadow, View, ViewState};
 use seamline_core::respread::Respread;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Outgrown, RelationId, SqlState};
+use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId, SqlState};
 
 /// After a refusal, the backlog that caused a shadow must grow by this factor before there is another, as each stops the catching up.
 /// It is measured against the inputs, so it also grows as the rows at fault are deleted.
@@ -53,7 +53,7 @@ pub(crate) fn observe(
             let is_replanned =
                 |it: &&View| (&it.plan, &it.truncations, &it.skews) != (&view.plan, &view.truncations, &view.skews);
             let planned = present.and_then(|(_, it, _)| it.view()).filter(is_replanned).unwrap_or(view);
-            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| replanned(view, outgrown));
+            let view = outgrown.map_or_else(|| planned.clone(), |outgrown| view.replanned(outgrown));
             let shadow = relation.shadowed_by(Shadow { of: id, cause }, view);
             definitions.push(Definition::Create(ids.next().expect("an id"), shadow));
         }
@@ -83,11 +83,6 @@ fn outdoes(wanted: Cause, present: Cause, has_failed: bool) -> bool {
         (Cause::Backlog(_), Cause::Outgrown) => true,
         _ => false,
     }
-}
-
-fn replanned(view: &View, Outgrown { key, needs_levels, index_candidates, skews, .. }: &Outgrown) -> View {
-    let new = if *needs_levels { view.deepened(key.clone()) } else { view.without_broadcasts(key.clone()) };
-    View { index_candidates: index_candidates.clone(), skews: skews.clone(), ..new }
 }
 
 /// Gives a view a shadow with other hot keys, if it is still as it was when those were chosen.

@@ -65,6 +65,8 @@ pub enum Definition {
     Replan(RelationId, Replanned),
     /// Gives a view without state the plan that this release makes of its query.
     Rebind(RelationId, Arc<Plan>),
+    /// Gives a view without state the plan that it has turned out to need during its backfill.
+    Outgrow(crate::Outgrown),
     /// Gives a relation a name that is free. A view that was to replace another has then done so, and a staging one is adopted.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -466,6 +468,7 @@ impl Catalog {
             Definition::NoteRefusal(id, bytes) => self.view_mut(*id).refused_with_bytes = (*bytes).try_into().ok(),
             Definition::Replan(id, replanned) => self.view_mut(*id).replan(replanned.clone()),
             Definition::Rebind(id, plan) => self.view_mut(*id).rebind(plan.clone()),
+            Definition::Outgrow(outgrown) => self.view_mut(outgrown.view).outgrow(outgrown),
             Definition::Unseed(id) => self.lowered_again(*id).seeds.clear(),
             Definition::Supply(id, index_candidate, supply) => {
                 self.lowered_again(*id).index_candidates[*index_candidate].supply = supply.clone()

@@ -13,7 +13,7 @@ use crate::plan::Plan;
 use crate::seed::Seed;
 use crate::skew::Skew;
 use crate::source::EnumLabel;
-use crate::{Error, RelationId};
+use crate::{Error, Outgrown, RelationId};
 
 /// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -131,7 +131,7 @@ pub struct View {
     pub physical: Option<Arc<PhysicalPlan>>,
     /// If it is [pinned](Self::is_pinned), the index candidates that it has when it is next built.
     pub next_index_candidates: Option<Vec<IndexCandidate>>,
-    /// The key of its stored rows, if it has ever been pinned. Its readers were planned for that key.
+    /// The key of its stored rows, if it has ever been pinned, or has outgrown a plan unfinished. Its readers were planned for that key.
     pub pinned_key: Option<Vec<usize>>,
     /// Tells the worker that passes on its creation to list no seeds. It is neither stored nor sent.
     #[serde(skip)]
@@ -204,6 +204,19 @@ impl View {
         self.index_candidates.clear();
         self.truncations.clear();
         self.skews.clear();
+    }
+
+    pub(super) fn outgrow(&mut self, outgrown: &Outgrown) {
+        assert!(!self.has_state(), "a view's state is that of its plan");
+        // An inherited key would say that a replacement is to take over readers.
+        let (inherited_key, pinned_key) = (self.inherited_key.take(), Some(outgrown.key.clone()));
+        *self = Self { inherited_key, pinned_key, ..self.replanned(outgrown) };
+    }
+
+    /// The same view with the plan that a worker has found it to need.
+    pub fn replanned(&self, Outgrown { key, needs_levels, index_candidates, skews, .. }: &Outgrown) -> Self {
+        let new = if *needs_levels { self.deepened(key.clone()) } else { self.without_broadcasts(key.clone()) };
+        Self { index_candidates: index_candidates.clone(), skews: skews.clone(), ..new }
     }
 
     pub(super) fn replan(&mut self, Replanned { index_candidates, key }: Replanned) {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_core::memory::{Account, Headroom, Kind};
-use seamline_core::{Ownership, Partition, Result, SqlState};
+use seamline_core::{Ownership, Partition, RelationId, Result, SqlState};
 use seamline_store::{Key, Sorted, State, Store, Trace, retry};
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +27,11 @@ use super::limits::{self, SHRINK};
 use super::walk::Walk;
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::exchange::Piece;
-use crate::graph::Flow;
+use crate::graph::{Flow, rows_of};
 use crate::host::budget::{Budgeted, EpochBudget, Given};
 use crate::host::meter::{Cost, Meter};
 use crate::host::spending::Work;
-use crate::operator::{Region, Update};
+use crate::operator::{Operator, Region, Update};
 use crate::output::{Output, negate};
 use crate::{Host, Tuning};
 
@@ -184,6 +184,14 @@ impl Step {
     /// The most rows in a page, until one proves too much.
     pub(super) fn first_page_rows(&self, tuning: &Tuning) -> usize {
         self.page_rows.min(self.inputs[0].rows_in(page_bytes(tuning)))
+    }
+
+    /// Whether it catches up on changes to the small side of a broadcast join, for which it must search the large side.
+    pub fn is_rescan(&self) -> bool {
+        let has_changed = |input: usize| self.legs.iter().any(|leg| !leg.backlogs[input].is_blank());
+        matches!(&self.flow.operator, Operator::Pipeline(pipeline) if !pipeline.is_refill)
+            && (1..self.inputs.len())
+                .any(|input| self.flow.inputs[input] != rows_of(RelationId::CLOCK) && has_changed(input))
     }
 
     /// Where its flow is to emit.

@@ -21,7 +21,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::index_candidate::Input;
 use super::lower::{Lowering, Purpose, Stream, Unrolling};
-use super::{ERRORS, Graph, errors_of};
+use super::{ERRORS, Flow, Graph, errors_of};
 use crate::operator::{Operator, Reading};
 use crate::output::{Sink, Transform};
 
@@ -46,11 +46,17 @@ fn is_stateless(step: &Plan) -> bool {
     }
 }
 
+impl Flow {
+    /// The [gauges](Graph::depth_gauges) that it feeds.
+    pub fn depth_gauges(&self) -> impl Iterator<Item = ArrangementId> {
+        self.sinks.iter().filter(|sink| is_alarm(sink)).map(|sink| sink.target.id).filter(|id| id.index != ERRORS)
+    }
+}
+
 impl Graph {
     /// The gauges of its recursions. One that isn't blank asks for more levels.
     pub fn depth_gauges(&self) -> impl Iterator<Item = ArrangementId> {
-        let alarms = self.flows.iter().flat_map(|flow| &flow.sinks).filter(|sink| is_alarm(sink));
-        alarms.map(|sink| sink.target.id).filter(|id| id.index != ERRORS)
+        self.flows.iter().flat_map(|flow| flow.depth_gauges())
     }
 
     /// What its flows read up to the last level of its last recursion: the levels, and all that they are made from.

@@ -20,6 +20,13 @@ const UPKEEP_PER_CHANGE: Duration = Duration::from_nanos(200);
 const FIXED_BUILD: Duration = Duration::from_millis(500);
 const FIXED_UPKEEP: Duration = Duration::from_millis(1);
 
+/// Whether an unfinished view is to start again with partitioned joins, given the time of all its `steps`, and of those `rescans`
+/// among them that have followed its scans. A rescan costs the same however few changes it catches up on, so a view for which
+/// one takes longer than the pause between two changes never catches up. Starting again costs what its other steps have.
+pub(crate) fn costs_a_backfill(rescans: Duration, steps: Duration) -> bool {
+    rescans > FIXED_BUILD + steps.saturating_sub(rescans)
+}
+
 /// For each arrangement that one epoch has rescanned: the time that it took, and for which views.
 #[derive(Default)]
 pub(crate) struct RescanTimes(BTreeMap<ArrangementId, (Duration, BTreeSet<RelationId>)>);

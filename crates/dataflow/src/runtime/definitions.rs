@@ -22,6 +22,10 @@ impl Dataflow {
             | Definition::Replan(..)
             | Definition::Rebind(..)
             | Definition::Retain(..) => {}
+            Definition::SetState(id, ViewState::Ready { .. }) => {
+                self.follow_catalog(id);
+                self.state.note_change(id, epoch);
+            }
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::SetColumns(id, ..) => {
                 // Its older changes are stored in the old layout.
@@ -49,6 +53,7 @@ impl Dataflow {
                 self.swap(&[(view, shadow)], (!keeps_rows).then_some(epoch));
             }
             Definition::Drop(id) => self.remove(id),
+            Definition::Outgrow(ref outgrown) => self.graphs.forget(outgrown.view),
             Definition::Supply(view, index_candidate, _) => self.resupply(view, index_candidate, None),
             Definition::Unseed(view) => {
                 self.host.spending.forget_flows(view);

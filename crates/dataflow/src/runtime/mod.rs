@@ -258,7 +258,7 @@ impl Dataflow {
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
         report.view_times = view_times;
         report.upkeep_times = self.pacing.take_upkeep_times(|view| self.scheduler.running_steps(view));
-        (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
+        (report.outgrown, report.failing) = (self.outgrown(barrier.commit), self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
             epoch = barrier.epoch.0,

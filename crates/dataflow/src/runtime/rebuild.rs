@@ -12,7 +12,7 @@ use super::Dataflow;
 use super::view::View;
 use crate::backfill::Lags;
 use crate::graph::{ERRORS, Flow, list_index_candidates, rows_of};
-use crate::host::rescan_times::RescanTimes;
+use crate::host::rescan_times::{RescanTimes, costs_a_backfill};
 use crate::operator::{Operator, Pipeline, Probed};
 use crate::output::Transform;
 use crate::scalar::Scalar;
@@ -71,15 +71,28 @@ impl Dataflow {
         self.indexer.follow(&self.host, &self.state, searches.flatten());
     }
 
-    /// The ready views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
+    /// The views whose broadcast joins have become too large here: by the time that their rescans have taken, or by an
     /// estimate, as the first rescan of a table that has grown may already be too long. Also those whose recursions are running out of levels.
-    pub(super) fn outgrown(&mut self) -> Vec<Outgrown> {
-        let slow = &self.slow_rescans.take() | &self.refills.outgrown(&self.host, &self.state, &self.views);
+    ///
+    /// Ready views are judged only at a commit. An unfinished one is in each epoch, as the leader may admit it after any.
+    pub(super) fn outgrown(&mut self, is_commit: bool) -> Vec<Outgrown> {
+        let slow = match is_commit {
+            true => &self.slow_rescans.take() | &self.refills.outgrown(&self.host, &self.state, &self.views),
+            false => BTreeSet::new(),
+        };
         let outgrown = |(&id, view): (&RelationId, &View)| {
+            let is_ready = self.catalog.get(id)?.is_ready();
+            (is_commit || !is_ready).then_some(())?;
             let needs_levels = view.graph.depth_gauges().any(|gauge| !self.state.trace(gauge).is_blank());
-            let is_due = |flow| needs_levels || slow.contains(&id) || is_outgrown(&self.host, &self.state, flow);
-            view.graph.flows.iter().find(|&flow| is_due(flow))?;
-            let definition = self.catalog.get(id).filter(|it| it.is_ready())?.view()?;
+            let is_too_large = |flow| slow.contains(&id) || is_outgrown(&self.host, &self.state, flow);
+            let is_due = match is_ready {
+                true => view.graph.flows.iter().any(|flow| is_too_large(flow)),
+                false => {
+                    view.build.as_ref().is_some_and(|it| !it.was_done && costs_a_backfill(it.rescan_time, it.step_time))
+                }
+            };
+            (needs_levels || is_due).then_some(())?;
+            let definition = self.catalog.get(id)?.view()?;
             let key = view.graph.layout().key_columns();
             let new = match needs_levels {
                 true => Some(definition.deepened(key.clone())),
@@ -89,7 +102,7 @@ impl Dataflow {
             list_index_candidates(&self.catalog, &mut new);
             Some(Outgrown { view: id, key, needs_levels, index_candidates: new.index_candidates, skews: new.skews })
         };
-        self.views.iter().filter_map(outgrown).collect()
+        self.views.iter().filter(|(_, view)| is_commit || view.build.is_some()).filter_map(outgrown).collect()
     }
 
     /// See [`seamline_core::EpochReport::failing`].

@@ -84,6 +84,8 @@ struct Running {
     reserved: Option<usize>,
     is_scan: bool,
     catch_up: Option<CatchUp>,
+    /// Whether it counts as [`Build::rescan_time`].
+    is_rescan: bool,
     is_split: bool,
     /// Its view's place among the urgent ones, if it was started as such.
     rank: Option<usize>,
@@ -562,7 +564,7 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
-        let catch_up = CatchUp::of(&step);
+        let (catch_up, is_rescan) = (CatchUp::of(&step), backfill.is_scanned() && step.is_rescan());
         let (scanner, rank, is_companion, began, result) = (None, None, false, self.lags.now(), pending().boxed());
         (
             step,
@@ -574,6 +576,7 @@ impl Scheduler {
                 reserved,
                 is_scan,
                 catch_up,
+                is_rescan,
                 is_split,
                 rank,
                 is_companion,
@@ -603,6 +606,7 @@ impl Running {
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
                 build.pass.iter_mut().for_each(|pass| pass.time += stepped.time);
                 build.step_time += stepped.time;
+                build.rescan_time += stepped.time * u32::from(self.is_rescan);
                 build.scan_time_owed = match self.is_scan {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,

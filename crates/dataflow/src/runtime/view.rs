@@ -55,6 +55,8 @@ pub(crate) struct Build {
     pub overrun: Option<Overrun>,
     /// The processor time that its steps have had.
     pub step_time: Duration,
+    /// The part of that which flows have spent on [rescans](Step::is_rescan) since their scans ended.
+    pub rescan_time: Duration,
     /// The epoch that it was stopped in. However recent that is, trying again before its steps have done it would only
     /// hold up another.
     stopped_in: Epoch,
@@ -247,8 +249,14 @@ impl View {
         }
     }
 
+    /// The last stage's output may arrive only as the view joins. So another follows that of a gauge, if need be without flows.
     fn stages(&self) -> u32 {
-        self.graph.flows.iter().map(|flow| flow.stage + 1).max().unwrap_or(1)
+        self.graph
+            .flows
+            .iter()
+            .map(|flow| flow.stage + 1 + u32::from(flow.depth_gauges().next().is_some()))
+            .max()
+            .unwrap_or(1)
     }
 
     /// Whether all that it lacks is the latest changes. Only then need it catch up closely.
