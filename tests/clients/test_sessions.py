@@ -1,6 +1,8 @@
 """Sessions see and stop one another, whichever workers they are connected to."""
 
+import itertools
 import json
+import signal
 import socket
 import struct
 import urllib.request
@@ -10,8 +12,8 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from harness import in_background, refused, until
-from harness.marks import known_issue, shows_bug
+from harness import PATIENCE_S, in_background, refused, seconds_until, until
+from harness.oracle import tags
 from harness.relay import Relay
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
@@ -50,13 +52,11 @@ def test_a_session_is_listed_cancelled_and_terminated_from_another_worker(cluste
         assert watcher.execute("SELECT pg_cancel_backend(%s), pg_cancel_backend(NULL)", [pid]).fetchall() == [(False, None)]
 
 
-@known_issue("a cancel request can be lost on a cluster that has just started", strict=False)
 def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, stack):
     """As behind a load balancer, which the relay stands for."""
     ports = [urlsplit(worker.sql).port for worker in cluster.workers]
     balancer, url = stack.enter_context(Relay()), "postgresql://seamline@{}/seamline"
-    lost = []
-    for own, other in [(0, 1), (0, 2), (1, 0), (2, 2)]:
+    for own, other in itertools.product(range(3), repeat=2):
         balancer.port = ports[own]
         with psycopg.connect(url.format(balancer.address), autocommit=True) as victim, cluster.connect() as watcher:
             pid, balancer.port = victim.info.backend_pid, ports[other]
@@ -67,14 +67,44 @@ def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, sta
                 assert without_secret.recv(1) == b""
             assert activity(watcher, pid)[0] == "active"
             victim.cancel_safe()
-            if not wait([running], 10).done:
-                lost.append((own, other))
-                victim.cancel_safe()
+            assert wait([running], 10).done, f"the request for worker {own} has been lost at worker {other}"
             with refused("57014"):
                 running.result()
             assert victim.execute("SELECT 1").fetchone() == (1,)
-    with shows_bug():
-        assert not lost
+
+
+def test_a_cancel_request_is_passed_on_by_a_worker_that_has_started_without_a_leader(launch, stack):
+    cluster, balancer = launch(workers=2), stack.enter_context(Relay())
+    cluster.sql("FLUSH")
+    balancer.port = urlsplit(cluster.workers[0].sql).port
+    with psycopg.connect(f"postgresql://seamline@{balancer.address}/seamline", autocommit=True) as victim, cluster.connect() as watcher:
+        pid, running = victim.info.backend_pid, in_background(victim.execute, "SELECT pg_sleep(1000)")
+        until(lambda: activity(watcher, pid)[0] == "active", "the query is listed")
+        other = cluster.workers[1]
+        for node in cluster.leader(), other:
+            cluster.stop(node, signal.SIGKILL)
+        cluster.spawn_node(other.argv, "restarted")
+        assert seconds_until(lambda: psycopg.connect(other.sql).close(), PATIENCE_S) is not None
+        balancer.port = urlsplit(other.sql).port
+        victim.cancel_safe()
+        assert wait([running], 10).done, "the request has been lost"
+        with refused("57014"):
+            running.result()
+
+
+def test_a_cancel_request_that_finds_nothing_running_spares_the_next_statement_of_a_pipeline(cluster):
+    with cluster.connect() as connection, connection.pipeline():
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+        connection.cancel_safe()
+        assert connection.execute("SELECT 2").fetchall() == [(2,)]
+
+
+def test_a_string_may_declare_a_cursor_which_ends_with_it(cluster):
+    with cluster.connect() as connection:
+        string = "DECLARE numbers CURSOR FOR SELECT generate_series(1, 3); FETCH 2 FROM numbers"
+        assert tags(connection, string) == ["DECLARE CURSOR", "FETCH 2"]
+        with refused("34000"):
+            connection.execute("FETCH 1 FROM numbers")
 
 
 def test_a_query_of_the_console_can_be_cancelled(cluster):

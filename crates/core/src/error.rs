@@ -46,7 +46,7 @@ impl SqlState {
     pub const FENCED: Self = Self::new("40001");
     /// Another write has changed what a transaction was told, or what it was bound to. Nothing of it happened.
     pub const CONFLICT: Self = Self::new("40001");
-    /// The same after the first statements of a query string were committed. Nothing of the rest happened.
+    /// A conflict or an outage after the first statements of a query string were committed. Nothing of the rest happened.
     pub const PARTLY_COMMITTED: Self = Self::new("40000");
     /// A write or a definition may or may not have been committed.
     pub const OUTCOME_UNKNOWN: Self = Self::new("40003");

@@ -132,6 +132,8 @@ pub struct Session {
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
     transaction: Option<Transaction>,
+    /// Whether an earlier transaction of the present request has committed a change.
+    has_committed_in_request: bool,
     cursors: Cursors,
     plans: PlanCache,
     /// See [`Self::take_permit`].
@@ -171,6 +173,7 @@ impl Session {
             recounts: Arc::default(),
             settings: Arc::new(settings),
             transaction: None,
+            has_committed_in_request: false,
             cursors: Cursors::default(),
             plans: PlanCache::default(),
             permit: None,
@@ -357,7 +360,7 @@ impl Session {
                 return Ok(Response::Done(counted(tag, exporting.await?)));
             }
             Statement::Declare { name, hold, rows } => {
-                self.cursors.admit(&name, hold || self.block() == Block::Open)?;
+                self.cursors.admit(&name, hold || self.block() == Block::Open || !parsed.is_alone())?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
                 self.cursors.declare(name, hold, self.savepoints_made(), rows.open_ended()?, self.permit.take());
             }
@@ -601,6 +604,7 @@ impl Session {
         if self.block() == Block::Outside {
             self.commit();
         }
+        self.has_committed_in_request = false;
         self.report_activity(None);
     }
 
@@ -612,10 +616,11 @@ impl Session {
     }
 
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
-    /// A conflict then gets another code, as clients answer the usual one by sending all statements again.
+    ///
+    /// Clients answer a conflict or an outage by sending all statements again. So either gets another code if some are committed.
     pub fn fail(&mut self, error: &mut Error) -> Option<String> {
-        let is_half_done = |it: &Transaction| it.block == Block::Outside && it.applied > 0;
-        if error.state == SqlState::CONFLICT && self.transaction.as_ref().is_some_and(is_half_done) {
+        let is_half_done = self.has_committed_in_request || self.transaction.as_ref().is_some_and(|it| it.applied > 0);
+        if is_half_done && [SqlState::CONFLICT, SqlState::UNAVAILABLE].contains(&error.state) {
             error.state = SqlState::PARTLY_COMMITTED;
         }
         COUNTERS.errors.get_or_create(&[("sqlstate", error.state.as_str().into())]).inc();
@@ -644,7 +649,7 @@ impl Session {
     }
 
     fn commit(&mut self) {
-        self.transaction = None;
+        self.has_committed_in_request |= self.transaction.take().is_some_and(|it| it.applied > 0);
         self.cursors.commit();
         if self.settings.has_local() {
             self.settings_mut().end_transaction();

@@ -42,7 +42,13 @@ impl Shared {
     }
 
     pub(super) async fn forward_cancel(&self, pid: i32, secret: i32) {
-        let peers = self.calls.live_peers.addresses();
+        let mut peers = self.calls.live_peers.addresses();
+        // No leader has named any yet, as just after this worker's start.
+        if peers.is_empty()
+            && let Ok(Ok(latest)) = timeout(CANCEL_TIMEOUT, self.snapshots.latest()).await
+        {
+            peers.extend(latest.commit.members.iter().map(|member| member.address.clone()));
+        }
         let owners = peers.iter().filter(|&peer| *peer != self.me.addresses.peer && pids_of(peer).contains(&pid));
         join_all(owners.map(|owner| timeout(CANCEL_TIMEOUT, self.calls.cancel(owner, pid, secret)))).await;
     }

@@ -101,6 +101,10 @@ impl<'a> Connection<'a> {
             let Some(message) = self.wire.buffered()? else {
                 self.session.await_client();
                 self.receive().await?;
+                // A cancel request that has come while nothing ran is not for the next statement.
+                if self.request.as_ref().is_some_and(|it| it.is_cancelled()) {
+                    self.request = Some(self.session.start_request());
+                }
                 continue;
             };
             let ends_request = match message {
