@@ -9,7 +9,7 @@ clock may be wrong: by a year, for a few seconds.
 | --- | --- | --- |
 | the barrier's | the leader's wall clock, unless [most nodes agree on another time](bugs/leaders-clock-changed-views.md) | `now()`. A view that reads it is right again once the clock is |
 | uptime | the leaders' monotonic clocks, carried on in each commit; a gap between commits counts for 4 s more than their interval at most | how long subscribers' changes are kept |
-| confirmed time | the second lowest of the leader's and the workers' clocks, or the lower of two; it [goes back only with the barrier's](bugs/lone-slow-clock-lost-rows.md) | which rows have expired; and the least that `now()` gives in a write |
+| confirmed time | the second lowest of the leader's and the workers' clocks, or the lower of two, and [no later than the barrier's](bugs/fast-machine-during-a-drain.md); it goes back only [with the barrier's](bugs/lone-slow-clock-lost-rows.md) and [most clocks](bugs/slow-leader-dated-rows-early.md) | which rows have expired; and the least that `now()` gives in a write |
 
 Nodes on one machine share a wall clock, so their agreement proves nothing. Each process therefore checks that clock against its monotonic one, and
 believes a jump ahead only after an hour. The confirmed time is worked out afresh for each commit, so it comes back when the clocks do.

@@ -1,10 +1,12 @@
 """Whose clocks count when the nodes outvote the leader's."""
 
 import signal
+import time
 
 import pytest
 
-from harness import patiently
+from harness import patiently, until
+from harness.clocks import wrong_clock
 from views.test_time import faked
 
 
@@ -25,3 +27,42 @@ def test_a_jump_of_the_leaders_clock_changes_no_view_however_few_workers_are_lef
     offset.write_text("+365d")
     patiently(cluster.pass_commits, 20)
     assert cluster.value("SELECT count(*) FROM today") == 1
+
+
+def test_a_slow_machine_whose_coordinator_has_taken_over_dates_no_row_early(launch, tmp_path):
+    """One machine, with a standby and a worker, is two days behind. A retention would delete rows that it had dated."""
+    cluster, slow = launch(workers=3, coordinators=2, threads=1), wrong_clock(tmp_path, -2 * 86400)
+    cluster.sql("CREATE TABLE t (at timestamptz)")
+    leader = cluster.leader()
+    [standby] = [node for node in cluster.nodes if node.role == "coordinator" and node is not leader]
+    for node in cluster.workers[0], standby:
+        cluster.restart(node.name, slow)
+    until(lambda: len(cluster.shares()) == 3, "all workers have partitions")
+    cluster.stop(leader, signal.SIGKILL)
+    patiently(cluster.sql, "FLUSH")
+    cluster.revive(leader)
+    patiently(cluster.sql, "FLUSH", "INSERT INTO t VALUES (now())")
+    assert time.time() - cluster.value("SELECT at FROM t").timestamp() < 3600
+
+
+def test_a_purge_goes_by_no_other_machines_clock_during_a_drain(launch, tmp_path):
+    """Three machines each have a coordinator and a worker. The leader's has started a year ahead."""
+    cluster, fast = launch(workers=3, coordinators=3, threads=1), wrong_clock(tmp_path, 365 * 86400)
+    cluster.sql("CREATE TABLE t (at timestamptz)", "INSERT INTO t VALUES (now())")
+    leader = cluster.leader()
+    ahead, other = [node for node in cluster.nodes if node.role == "coordinator" and node is not leader]
+    for node in cluster.workers[2], ahead:
+        cluster.restart(node.name, fast)
+    for node in other, leader:
+        cluster.stop(node, signal.SIGKILL)
+    patiently(cluster.sql, "FLUSH")
+    for node in other, leader:
+        cluster.revive(node)
+    until(lambda: len(cluster.shares()) == 3, "all workers have partitions")
+    cluster.stop(cluster.workers[1], signal.SIGTERM)
+    until(
+        lambda: abs(patiently(cluster.sql, "FLUSH", "SELECT now()")[0][0].timestamp() - time.time()) < 3600,
+        "it is outvoted",
+    )
+    patiently(cluster.sql, "DELETE FROM t WHERE at < now() - interval '90 days'")
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == 1

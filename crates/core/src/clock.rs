@@ -128,10 +128,20 @@ impl RetentionClock {
 }
 
 /// The latest time that all of these clocks but one have reached, and two at least. So one clock that is ahead deletes
-/// nothing, and one of three or more that is behind keeps nothing.
-pub fn confirmed_time(mut readings: Vec<SystemTime>) -> SystemTime {
+/// nothing, and one of three or more that is behind keeps nothing. It is no later than the `barrier`'s time, on which standbys and
+/// absent nodes have voted too: during a drain, all readings but one may be of a single machine.
+///
+/// Slow clocks undo no time that has passed. An `earlier` confirmed time runs on by the uptime since, as far as the barrier's
+/// time or half of the clocks bear it out. The barrier's alone won't do: a new leader's first has that leader's own time.
+pub fn confirmed_time(
+    mut readings: Vec<SystemTime>,
+    earlier: Option<(SystemTime, Duration)>,
+    barrier: SystemTime,
+) -> SystemTime {
     readings.sort();
-    readings[usize::from(readings.len() > 2)]
+    let (reached, borne_out) =
+        (barrier.min(readings[usize::from(readings.len() > 2)]), barrier.max(readings[readings.len() / 2]));
+    earlier.filter(|(time, _)| reached < *time).map_or(reached, |(time, age)| reached.max(borne_out.min(time + age)))
 }
 
 #[cfg(test)]
@@ -188,10 +198,19 @@ mod tests {
 
     #[test]
     fn no_single_clock_moves_the_confirmed_time_ahead() {
-        let confirmed = |readings: &[u64]| confirmed_time(readings.iter().map(|&it| at(it)).collect());
+        let confirmed = |readings: &[u64]| confirmed_time(readings.iter().map(|&it| at(it)).collect(), None, at(900));
         assert_eq!(confirmed(&[900, 10]), at(10));
         assert_eq!(confirmed(&[900, 10, 11]), at(11));
         assert_eq!(confirmed(&[900, 900, 900, 10, 11]), at(11));
         assert_eq!(confirmed(&[11, 1, 10]), at(10));
+        assert_eq!(confirmed_time(vec![at(900), at(900), at(10)], None, at(11)), at(11));
+    }
+
+    #[test]
+    fn the_confirmed_time_goes_back_only_with_most_clocks() {
+        let earlier = Some((at(900), Duration::from_secs(1)));
+        let confirmed = |readings: &[u64]| confirmed_time(readings.iter().map(|&it| at(it)).collect(), earlier, at(10));
+        assert_eq!(confirmed(&[10, 10, 902, 902]), at(901));
+        assert_eq!(confirmed(&[10, 10, 10, 902]), at(10));
     }
 }

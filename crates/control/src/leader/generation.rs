@@ -743,12 +743,8 @@ impl LiveGeneration {
             .filter(|&view| !trailing.leaves_readable(&committing.catalog, view))
             .filter(|&view| last.is_some_and(|last| last.has_had_readable(its_catalog, view)))
             .collect();
-        let mut confirmed_time = confirmed_time(take(&mut committing.times));
-        // A slow clock undoes no time that has passed. That runs on by the uptime, as far as the barrier's bears it out.
-        if let Some(last) = last.filter(|last| confirmed_time < last.confirmed_time) {
-            let run_on = last.confirmed_time + committing.uptime.0.saturating_sub(last.uptime.0);
-            confirmed_time = confirmed_time.max(run_on.min(committing.barrier_at.wall));
-        }
+        let earlier = last.map(|last| (last.confirmed_time, committing.uptime.0.saturating_sub(last.uptime.0)));
+        let confirmed_time = confirmed_time(take(&mut committing.times), earlier, committing.barrier_at.wall);
         Some(Action::Publish(Proposal {
             new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
             generation: self.terms.generation,
