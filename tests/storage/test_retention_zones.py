@@ -227,3 +227,26 @@ def test_a_western_session_is_refused_only_the_times_of_its_own_zone(cluster):
     cluster.sql("ALTER TABLE u SET (retention_timezone = 'UTC, America/New_York')")
     cluster.sql("SET TIME ZONE 'America/Toronto'", "INSERT INTO u (id) VALUES (7)")
     assert after_a_pass(cluster, "u") == {1, 3, 4, 5, 6, 7}
+
+
+ADD_A_ZONE = "SET (retention_timezone = 'America/New_York')"
+LENGTHEN = "SET (retention = '90 days', retention_column = 'at')"
+
+
+@pytest.mark.parametrize(
+    ("in_block", "meanwhile"), [(ADD_A_ZONE, "RESET (retention)"), (ADD_A_ZONE, LENGTHEN), (LENGTHEN, ADD_A_ZONE)]
+)
+def test_a_change_of_a_retention_does_not_undo_one_that_it_overlaps(launch, in_block, meanwhile):
+    cluster = launch(workers=1)
+    cluster.sql(
+        "CREATE TABLE t (at timestamp) WITH (retention = '1 day', retention_column = 'at', retention_timezone = 'UTC')"
+    )
+    with cluster.connect() as block:
+        block.execute(f"BEGIN; ALTER TABLE t {in_block}")
+        definition = cluster.sql(f"ALTER TABLE t {meanwhile}", "SHOW CREATE TABLE t")
+        with refused("40001", "retention has just been changed"):
+            block.execute("COMMIT")
+        assert cluster.sql("SHOW CREATE TABLE t") == definition
+        block.execute("ALTER TABLE t SET (retention = '1 day', retention_column = 'at', retention_timezone = 'UTC')")
+        block.execute(f"BEGIN; ALTER TABLE t {LENGTHEN}; ALTER TABLE t {ADD_A_ZONE}; COMMIT")
+    assert all(part in cluster.value("SHOW CREATE TABLE t") for part in ["90 days", "New_York"])

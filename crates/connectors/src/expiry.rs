@@ -55,8 +55,7 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
     let snapshot = cluster.snapshot().await?;
     let Some(table) = snapshot.catalog().get(id).filter(|table| table.expiry.is_some()).cloned() else { return Ok(()) };
     let selection = seamline_sql::expired_rows(&table, snapshot.retention_time())?;
-    let retention = table.expiry.iter().map(|expiry| Premise::Expiry(id, expiry.clone()));
-    let binding = Binding::from_iter(retention).with(Premise::columns(id, &table));
+    let binding = Binding::from_iter([Premise::Expiry(id, table.expiry.clone()), Premise::columns(id, &table)]);
     // A table without a primary key has a hidden one after its columns.
     let columns = if table.key().is_empty() { vec![table.columns.len()] } else { table.key().to_vec() };
     let streams = snapshot.read(Read { relation: id, selection: selection.clone(), columns }).await?;

@@ -43,8 +43,8 @@ pub enum Premise {
     Named(RelationId, String),
     /// This relation exists, and its columns have this digest: see [`Premise::columns`].
     Columns(RelationId, [u8; 16]),
-    /// This table has this retention.
-    Expiry(RelationId, Expiry),
+    /// This table has this retention, or none.
+    Expiry(RelationId, Option<Expiry>),
     /// This table's source has been [refreshed](crate::source::Source::refreshes) this many times, unless it is gone.
     Refreshes(RelationId, u32),
     /// This table's serial counter has been [restarted](crate::catalog::SerialCounter::restarts) this many times.
@@ -122,7 +122,7 @@ impl Premise {
                 Some(now) => Some(format!("the columns of \"{}\" have just been altered or renamed", now.name)),
                 None => Some("a relation has just been dropped".into()),
             },
-            Self::Expiry(id, then) => (catalog.get(*id).and_then(|table| table.expiry.as_ref()) != Some(then))
+            Self::Expiry(id, then) => (catalog.get(*id).and_then(|table| table.expiry.as_ref()) != then.as_ref())
                 .then(|| "the table's retention has just been changed".into()),
             Self::Restarts(id, then) => (catalog.serial_counter(*id).restarts != *then)
                 .then(|| "the table's serial numbers have just been restarted".into()),

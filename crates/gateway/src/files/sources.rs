@@ -64,8 +64,9 @@ impl Sources {
             let find = || {
                 let names = footer.schema.fields().iter().map(|field| field.name().as_str());
                 let index = position(names, &target.relation, &column.name)?;
-                let source =
-                    index.map(|index| Source::new(footer, index, ty, None)?.checked(footer, ty, zone)).transpose()?;
+                let source = index
+                    .map(|index| Source::new(footer, index, ty, None)?.checked(footer, target, place, zone))
+                    .transpose()?;
                 if source.is_none() && constants.or_default(target, place, 1)?.is_none() && column.not_null {
                     let reason = "the file has no such column; to leave it out, list the others after the table's name";
                     return Err(SqlState::UNDEFINED_COLUMN.error(reason));
@@ -94,11 +95,15 @@ impl Sources {
             index.map(|index| Source::new(footer, index, ty, Some((projection.clone(), column.clone())))).transpose()
         };
         let (mut columns, mut constants) = (Vec::new(), Vec::new());
-        for (&index, ty) in target.columns.iter().zip(target.types()) {
+        for (place, (&index, ty)) in target.columns.iter().zip(target.types()).enumerate() {
             let column = column_for(&table.schema, &target.relation, index)?;
-            let source = find(column, ty).and_then(|it| it.map(|source| source.checked(footer, ty, zone)).transpose());
+            let source = find(column, ty)
+                .and_then(|it| it.map(|source| source.checked(footer, target, place, zone)).transpose());
             let source = source.map_err(|error| in_column(&column.name, error))?;
-            constants.push(source.is_none().then(|| convert(&projection.constant(column, 1)?, ty, zone)));
+            constants.push(source.is_none().then(|| {
+                let value = projection.constant(column, 1)?;
+                target.check_retention(index, value.data_type()).and_then(|()| convert(&value, ty, zone))
+            }));
             columns.push((source, ty));
         }
         let keys = deleted.key_columns().map(|column| find(column, Type::Bytea)).collect::<Result<_>>()?;
@@ -138,9 +143,11 @@ impl Source {
         Ok(Self { index, decoders: Decoders::new(footer.written, index, ty)?, in_table })
     }
 
-    /// A wrong type shows without any rows.
-    fn checked(self, footer: Footer, ty: Type, zone: Zone) -> Result<Self> {
-        self.convert(&new_empty_array(footer.schema.field(self.index).data_type()), ty, zone).map(|_| self)
+    /// Fails unless it can go into the target's column at this `place`. A wrong type shows without any rows.
+    fn checked(self, footer: Footer, target: &Target, place: usize, zone: Zone) -> Result<Self> {
+        let (index, none) = (target.columns[place], new_empty_array(footer.schema.field(self.index).data_type()));
+        self.convert(&none, Type::of(&target.relation.columns[index]), zone)?;
+        self.decode(&none).map_or(Ok(()), |it| target.check_retention(index, it.data_type())).map(|()| self)
     }
 
     /// Some of its `values` in the type that they go into.

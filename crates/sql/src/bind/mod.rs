@@ -333,6 +333,7 @@ impl<'a> Binder<'a> {
             Syntax::Copy { table, columns, path: Some(path), options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let (style, options, lake_table) = copy::style_of_files(path, options, &target)?;
+                self.guard_retention_of_load(&mut target);
                 self.add_fallbacks(&mut target);
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
@@ -503,7 +504,7 @@ impl<'a> Binder<'a> {
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
                     return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
                 }
-                let expiry = take_expiry(target.1, &mut options)?;
+                let expiry = self.changed_expiry(target.0, target.1, &mut options)?;
                 if !options.is_empty() {
                     return Err(unsupported("an option of a table other than its retention"));
                 }

@@ -43,6 +43,8 @@ pub struct Target {
     pub(crate) null_means_default: bool,
     /// Whether the added columns that are left out get their missing values, as its puts are applied.
     pub(crate) lacks_added: bool,
+    /// Why the column of the table's retention can take no instants from this session, if it can't.
+    pub(crate) refusal_of_instants: Option<Error>,
 }
 
 impl Target {
@@ -68,8 +70,18 @@ impl Target {
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
         let (columns, binding) = (relation.visible(), Binding::default());
-        let (defaults, fallbacks) = Default::default();
-        Self { table, columns, relation, binding, defaults, fallbacks, null_means_default: false, lacks_added: false }
+        let (defaults, fallbacks, null_means_default, lacks_added, refusal_of_instants) = Default::default();
+        Self {
+            table,
+            columns,
+            relation,
+            binding,
+            defaults,
+            fallbacks,
+            null_means_default,
+            lacks_added,
+            refusal_of_instants,
+        }
     }
 
     /// The same table, for a stream that lacks some of the columns that were added to it. Its puts lack them too.
@@ -100,6 +112,15 @@ impl Target {
     pub fn fallback(&self, place: usize, rows: usize) -> Result<Option<ArrayRef>> {
         let found = self.fallbacks.iter().find(|it| it.0 == self.columns[place]);
         found.map(|(_, default)| default.as_ref().map_err(Error::clone)?.evaluate(&[], rows)).transpose()
+    }
+
+    /// Fails if values of the `given` type would become local times in the column with this `index`, which then expire early.
+    pub fn check_retention(&self, index: usize, given: &DataType) -> Result<()> {
+        let is_its_column = self.relation.expiry.as_ref().is_some_and(|it| it.column == index);
+        match (&self.refusal_of_instants, given) {
+            (Some(refusal), DataType::Timestamp(_, Some(_))) if is_its_column => Err(refusal.clone()),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the writer leaves out a serial column.

@@ -183,7 +183,7 @@ impl Type {
     }
 
     /// The digits of a second to which a table's column rounds the times that are written to it, if those are fewer than six.
-    pub(crate) fn precision_of(column: &Column) -> Option<u64> {
+    pub fn precision_of(column: &Column) -> Option<u64> {
         column.sql_type.strip_prefix("time")?.split(['(', ')']).nth(1)?.parse().ok()
     }
 

@@ -239,7 +239,7 @@ impl Session {
         drop(snapshot);
         sleep(dice::millis(0..2_000)).await;
 
-        let binding = Binding::from_iter([Premise::Expiry(id, retention.clone()), Premise::columns(id, &table)]);
+        let binding = Binding::from_iter([Premise::Expiry(id, Some(retention.clone())), Premise::columns(id, &table)]);
         let index = self.world.audit().ledger.purges.len();
         self.world.audit().ledger.purges.push(Some(Purge { keys: named.clone(), retention }));
         let dml = Dml::new(id, binding, Action::DeleteAmong { keys, selection });

@@ -20,7 +20,6 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Location;
 
-use super::expiry::take_expiry;
 use super::index_key;
 use crate::bind::collation;
 use crate::bind::columns::{FromItem, ItemKind};
@@ -382,7 +381,7 @@ impl<'a> Binder<'a> {
         let Some(rejects) = table.source.as_ref().and_then(|_| self.context.catalog.get(table.rejects_id(id))) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" has no source", table.name)));
         };
-        let expiry = take_expiry(rejects, &mut options)?;
+        let expiry = self.changed_expiry(table.rejects_id(id), rejects, &mut options)?;
         refuse([(!options.is_empty(), "an option of a table of rejects other than its retention")])?;
         let (name, to) = (rejects.name.clone(), self.new_name(name)?);
         let rename =

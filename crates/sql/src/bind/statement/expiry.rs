@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
+use seamline_core::binding::Premise;
 use seamline_core::catalog::{Column, Expiry, Relation};
 use seamline_core::expr::Selection;
 use seamline_core::source::Secret;
-use seamline_core::{Catalog, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 
+use crate::Target;
 use crate::bind::{Binder, Context, Zones};
 use crate::error::refuse;
 use crate::parse::quote_string;
@@ -57,8 +59,29 @@ impl Binder<'_> {
         let value = value(self)?;
         let is_local = self.clock_readings.get() > readings_before
             || may_read_query && readings_before > 0 && !value.columns().is_empty();
-        if is_local
-            && let Some((table, zone)) = self.written.borrow().as_ref().zip(self.zones.operations.as_ref())
+        if is_local { self.check_local_times(column).map(|()| value) } else { Ok(value) }
+    }
+
+    /// [`take_expiry`] for a table that exists. The result may keep parts of its present retention, so the statement rests on that.
+    pub(in crate::bind) fn changed_expiry(
+        &self,
+        id: RelationId,
+        table: &Relation,
+        options: &mut Vec<(String, Secret)>,
+    ) -> Result<Option<Expiry>> {
+        self.assume(Premise::Expiry(id, table.expiry.clone()));
+        take_expiry(table, options)
+    }
+
+    /// Has a load from files fail if it would turn instants into such times.
+    pub(in crate::bind) fn guard_retention_of_load(&self, target: &mut Target) {
+        let column = target.relation.expiry.as_ref().map(|it| &target.relation.columns[it.column]);
+        target.refusal_of_instants = column.and_then(|it| self.check_local_times(it).err());
+    }
+
+    /// Fails if a column of the table that is written can't take times of the session's zone.
+    fn check_local_times(&self, column: &Column) -> Result<()> {
+        if let Some((table, zone)) = self.written.borrow().as_ref().zip(self.zones.operations.as_ref())
             && let Some(expiry) = &table.expiry
             && table.columns[expiry.column].name == column.name
             && column.has_local_times()
@@ -72,7 +95,7 @@ impl Binder<'_> {
                 column.name, table.name
             )));
         }
-        Ok(value)
+        Ok(())
     }
 }
 
