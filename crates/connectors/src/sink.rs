@@ -119,6 +119,7 @@ async fn send_commits(
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
+        snapshot.catalog().upstream_types(&sink)?;
         if destination.advance(&snapshot, &sink).await? {
             stored.set(None).await;
             job.report(id, None);

@@ -57,11 +57,7 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
     match change {
         ColumnChange::Add { column, missing, .. } => {
             check_free(&table, &column.name)?;
-            let is_alias = |(_, alias): (&str, &str)| alias.to_lowercase() == column.name.to_lowercase();
-            // Its field may have gone to another column, and so was never noted as unread.
-            if table.evolution.dropped_names.contains(&column.name)
-                || table.source.iter().any(|source| source.pairs("field_aliases").any(is_alias))
-            {
+            if table.may_have_taken_field(&column.name) {
                 let mut fields = UnreadFields::default();
                 fields.insert(&column.name, table.columns.len(), table.columns.len());
                 definitions.extend(note_unread_fields(id, &table, &fields));
@@ -173,6 +169,9 @@ pub(super) fn alter_source(
         // No column that is added later has had the field of an alias that is gone by then.
         for (_, alias) in earlier.iter().filter(|&alias| new.pairs("field_aliases").all(|kept| kept != *alias)) {
             unread.insert(alias, table.columns.len(), table.columns.len());
+        }
+        for name in old.list("ignored_columns").filter(|&it| new.list("ignored_columns").all(|kept| kept != it)) {
+            table.position(name).into_iter().for_each(|column| unread.withhold(name, column));
         }
         new.unread_fields = Some(unread);
     }

@@ -50,6 +50,19 @@ impl Relation {
         self.columns.iter().position(|column| column.name == name).filter(|_| !name.is_empty())
     }
 
+    /// Whether data that calls a field `given` means the column with this `name`. A name in another case does, unless it is another column's.
+    pub fn is_meant(&self, name: &str, given: &str) -> bool {
+        given == name || given.to_lowercase() == name.to_lowercase() && self.position(given).is_none()
+    }
+
+    /// Whether the field for a new column with this `name` may have gone to another column: by an alias, or by a name
+    /// in another case. It was then never noted as unread.
+    pub fn may_have_taken_field(&self, name: &str) -> bool {
+        let aliases = self.source.iter().flat_map(|source| source.pairs("field_aliases")).map(|it| it.1);
+        let names = self.columns.iter().map(|it| &it.name).chain(&self.evolution.dropped_names);
+        names.map(|it| &**it).chain(aliases).any(|it| it.to_lowercase() == name.to_lowercase())
+    }
+
     /// The positions of the columns that one of a sink's options lists. Fails if it names another.
     pub fn sink_columns(&self, option: &str) -> crate::Result<Vec<usize>> {
         let lists = self.sink.iter().flat_map(|sink| &sink.options).filter(|(name, _)| name == option);
@@ -147,7 +160,7 @@ impl Relation {
     }
 
     /// Fails if one of the columns at these indices has been dropped in the database that the table follows.
-    pub fn check_not_dropped(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
+    fn check_not_dropped(&self, columns: impl IntoIterator<Item = usize>) -> crate::Result<()> {
         let dropped = self.source.as_ref().map(|source| &source.types.dropped_columns);
         let Some(dropped) = dropped.filter(|names| !names.is_empty()) else { return Ok(()) };
         let mut names = columns.into_iter().filter_map(|index| self.columns.get(index)).map(|column| &column.name);
@@ -178,6 +191,7 @@ impl Relation {
     pub fn drop_column(&mut self, index: usize) {
         self.set_visible(self.visible().into_iter().filter(|&other| other != index).collect());
         let column = &mut self.columns[index];
+        self.evolution.dropped_indices.insert(column.name.clone(), index);
         self.evolution.dropped_names.push(std::mem::take(&mut column.name));
         (column.not_null, column.default) = (false, None);
     }

@@ -22,6 +22,9 @@ pub struct Evolution {
     pub missing: Vec<Constant>,
     /// The names that dropped columns had, and no column has had since. A producer may still send them.
     pub dropped_names: Vec<String>,
+    /// The index of the last column that was dropped under each name, from format 34 on.
+    #[serde(default)]
+    pub dropped_indices: std::collections::BTreeMap<String, usize>,
 }
 
 /// One value of any type.

@@ -23,6 +23,7 @@ const STEPS: &[Step] = &[
     (31, withhold_unfilled_columns),
     (32, ask_for_check),
     (33, withhold_until_checked),
+    (34, withhold_namesakes),
 ];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
@@ -49,6 +50,18 @@ fn withhold_unfilled_columns(table: &mut Relation) {
     for (index, column) in table.columns.iter().enumerate() {
         // Nothing recorded whether such a column came before its field did.
         if table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end) {
+            unread.withhold(&column.name, index);
+        }
+    }
+    table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
+}
+
+/// Has reads fail of a Kafka table's added columns whose fields may have gone to a column with their name in another case.
+fn withhold_namesakes(table: &mut Relation) {
+    let Some(mut unread) = table.source.as_ref().and_then(|it| it.unread_fields.clone()) else { return };
+    for (index, column) in table.columns.iter().enumerate().filter(|(index, _)| table.was_added(*index)) {
+        let mut others = table.columns[..index].iter().map(|it| &it.name).chain(&table.evolution.dropped_names);
+        if others.any(|it| it.to_lowercase() == column.name.to_lowercase()) {
             unread.withhold(&column.name, index);
         }
     }

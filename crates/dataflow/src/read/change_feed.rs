@@ -30,7 +30,8 @@ struct Span {
 
 /// How `relation` came to be as it is at `commit`: from `since`, commit by commit; or without, from nothing at one go.
 ///
-/// A commit at which its query may have failed is passed over, and its changes go with the next.
+/// A commit at which its query may have failed is passed over, and its changes go with the next. It has all columns, so its
+/// reader must [check](seamline_core::catalog::Relation::check_followed) those that it uses.
 pub async fn change_feed(
     host: &Host,
     caller: &Arc<dyn Caller>,
@@ -42,7 +43,6 @@ pub async fn change_feed(
     let reader = Reader::new(host, caller);
     reader.check(commit, catalog, relation).await?;
     let (arrangement, subject) = (rows_of(relation), catalog.get(relation).expect("just checked"));
-    subject.check_not_dropped(0..subject.columns.len())?;
     let owners =
         commit.members.iter().enumerate().filter(|(at, _)| commit.ownership.partitions_of(*at).next().is_some());
     let owners = Vec::from_iter(owners.map(|(_, member)| member.clone()));

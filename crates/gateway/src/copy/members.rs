@@ -2,9 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use seamline_connectors::json;
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_sql::{Target, Type, push_array_element};
 
 use super::records::{Fields, malformed};
@@ -18,6 +20,7 @@ enum Match {
 }
 
 pub struct Members {
+    table: Arc<Relation>,
     types: Vec<Type>,
     /// The columns' places, by their names and by those in lower case.
     exact: HashMap<String, usize>,
@@ -37,6 +40,7 @@ impl Members {
     pub fn new(target: &Target) -> Self {
         let names = || target.columns.iter().map(|&index| &target.relation.columns[index].name).zip(0..);
         Self {
+            table: target.relation.clone(),
             types: target.types(),
             exact: names().map(|(name, place)| (name.clone(), place)).collect(),
             folded: names().map(|(name, place)| (name.to_lowercase(), place)).collect(),
@@ -84,8 +88,8 @@ impl Members {
             return *column;
         }
         let exact = self.exact.get(name).map(|&place| (place, Match::Exact));
-        let column =
-            exact.or_else(|| self.folded.get(&name.to_lowercase()).map(|&place| (place, Match::InAnotherCase)));
+        let alike = || self.folded.get(&name.to_lowercase()).filter(|_| self.table.position(name).is_none());
+        let column = exact.or_else(|| alike().map(|&place| (place, Match::InAnotherCase)));
         if let Some(recent) = self.recent.get_mut(index) {
             name.clone_into(&mut recent.0);
             recent.1 = column;

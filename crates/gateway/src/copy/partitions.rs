@@ -22,11 +22,11 @@ impl From<Vec<Option<Result<ArrayRef>>>> for Partitions {
 }
 
 impl Partitions {
-    /// Those of the file at `url`. The innermost folder counts, with the column's name in any case.
+    /// Those of the file at `url`. The innermost folder counts, with the column's name in any case that is no other column's.
     pub fn of(url: &str, target: &Target, zone: Zone) -> Self {
         let folders = Vec::from_iter(url.rsplit('/').skip(1).filter_map(|folder| folder.split_once('=')));
         let values = target.columns.iter().zip(target.types()).map(|(&column, ty)| {
-            let is_alike = |other: &str| other.to_lowercase() == target.relation.columns[column].name.to_lowercase();
+            let is_alike = |other: &str| target.relation.is_meant(&target.relation.columns[column].name, other);
             let (_, value) = folders
                 .iter()
                 .find(|(name, _)| is_alike(name) || is_alike(&percent_decode_str(name).decode_utf8_lossy()))?;

@@ -12,8 +12,7 @@ pub fn position<'a>(
     let named = |is_same: &dyn Fn(&str) -> bool| {
         Vec::from_iter(given.clone().enumerate().filter(|(_, other)| is_same(other)).map(|(place, _)| place))
     };
-    let is_alike = |other: &str| other.to_lowercase() == name.to_lowercase() && table.position(other).is_none();
-    match (&named(&|other| other == name)[..], &named(&is_alike)[..]) {
+    match (&named(&|other| other == name)[..], &named(&|other| table.is_meant(name, other))[..]) {
         (&[place], _) | ([], &[place]) => Ok(Some(place)),
         ([], []) => Ok(None),
         _ => Err(SqlState::DUPLICATE_COLUMN.error(format!("the data has several columns like \"{name}\""))),

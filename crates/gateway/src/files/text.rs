@@ -81,8 +81,9 @@ fn lacks_partitions(input: &mut dyn Read, head: &mut Vec<u8>, copy: &CopyIn, par
         return Ok(copy.style.format == CopyFormat::Json);
     }
     let names_partition = |field: &String| {
-        let name = |place: usize| copy.target.relation.columns[copy.target.columns[place]].name.to_lowercase();
-        copy.style.header && (0..all).any(|place| partitions.has(place) && name(place) == field.trim().to_lowercase())
+        let name = |place: usize| &copy.target.relation.columns[copy.target.columns[place]].name;
+        let is_its = |place: usize| copy.target.relation.is_meant(name(place), field.trim());
+        copy.style.header && (0..all).any(|place| partitions.has(place) && is_its(place))
     };
     loop {
         match first_fields(&copy.style, all, head, has_all) {
