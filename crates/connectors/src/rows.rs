@@ -177,6 +177,14 @@ impl Rows {
     }
 }
 
+/// Whether the text of a number has other digits than zeros more than `scale` places after its point.
+pub fn exceeds_scale(text: &str, scale: i64) -> bool {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let fraction = mantissa.split_once('.').map_or(0, |(_, digits)| digits.len());
+    let Some(zeros) = mantissa.bytes().rev().filter(u8::is_ascii_digit).position(|it| it != b'0') else { return false };
+    exponent.parse().is_ok_and(|exponent| fraction as i64 - zeros as i64 > scale.saturating_add(exponent))
+}
+
 /// A reason as a rejects table stores it.
 pub fn shortened(reason: &str) -> String {
     reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].replace('\0', "\\0")

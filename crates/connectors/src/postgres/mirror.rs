@@ -10,7 +10,7 @@ use super::encoding;
 use super::link::Link;
 use super::rejects::Rejects;
 use super::wire::Value;
-use crate::rows::{Faults, Rows};
+use crate::rows::{Faults, Rows, exceeds_scale};
 
 pub struct Mirror {
     rows: Rows,
@@ -105,9 +105,7 @@ fn reject_inexact(rows: &Rows, faults: &mut Faults) {
     for (column, &ty) in rows.types().iter().enumerate() {
         let is_key = rows.is_key(column);
         let is_inexact = |text: &&str| match ty {
-            Type::Decimal { scale, .. } => {
-                text.split_once('.').is_some_and(|(_, digits)| digits.trim_end_matches('0').len() > scale.into())
-            }
+            Type::Decimal { scale, .. } => exceeds_scale(text, scale.into()),
             // A key is stored without the sign of its zero.
             _ => *text == "-0",
         };

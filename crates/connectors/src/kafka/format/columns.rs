@@ -10,6 +10,8 @@ use super::path;
 pub struct Column {
     pub name: String,
     pub ty: Type,
+    /// The digits of a second that a time or a timestamp has been declared with.
+    pub precision: Option<u64>,
     pub is_nullable: bool,
     pub declared: Declared,
 }
@@ -38,6 +40,7 @@ impl Columns {
         let all = Vec::from_iter(all.map(|((column, ty), declared)| Column {
             name: column.name.clone(),
             ty,
+            precision: Type::precision_of(column),
             is_nullable: !column.not_null,
             declared,
         }));

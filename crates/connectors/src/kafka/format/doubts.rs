@@ -179,7 +179,8 @@ impl Doubt {
 
     /// Why a row is rejected that has this doubt about the columns with these names.
     pub fn reason(self, names: &[&str]) -> Reason {
-        const NULL_ARRAY: &str = "Debezium also sends null for a large array that an update left alone";
+        const NULL_ARRAY: &str =
+            "Debezium also sends null for a large array or value in base 64 that an update left alone";
         let (first, full) = (names[0], set_option("replica_identity = 'full'"));
         let reason = match self {
             Self::NullArray => format!(

@@ -18,7 +18,7 @@ const MAX_INSERTED: usize = 64 << 10;
 pub enum Expectation {
     /// Its key is free.
     NoRow,
-    /// The row with its key has these values, by column. It `is_new` if this transaction has inserted one.
+    /// The row with its key has these values, by column. It `is_new` if this transaction may have inserted one.
     /// The values `may_be_defaults`, which Debezium makes up for columns that the log lacks, and which only a schema shows.
     Row { values: Vec<(usize, String)>, may_be_absent: bool, may_be_defaults: bool, is_new: bool },
 }
@@ -31,28 +31,38 @@ pub struct Expectations {
     may_lack_rows: bool,
     /// The time of the latest commit, and hashes of the keys that were inserted then.
     inserted: (u64, HashSet<u64>),
+    /// Whether that transaction has inserted other keys too: too many to remember, or before this reader began.
+    has_forgotten_keys: bool,
     /// That of the last event that was sure to be no repeat.
     last_new: Position,
 }
 
 impl Expectations {
     pub fn new(identity: Option<Identity>, may_lack_rows: bool) -> Self {
-        Self { identity, may_lack_rows, inserted: Default::default(), last_new: Position::default() }
+        Self {
+            identity,
+            may_lack_rows,
+            inserted: Default::default(),
+            has_forgotten_keys: false,
+            last_new: Position::default(),
+        }
     }
 
     /// That of an event which isn't in the `history` yet. One that may be a repeat has none.
-    pub fn of<R: Record>(&mut self, event: &Event<R>, is_new_key: bool, history: &History) -> Option<Expectation> {
+    pub fn of<R: Record>(&mut self, event: &Event<R>, is_new_key: bool, history: &mut History) -> Option<Expectation> {
         let at = event.position.filter(|at| at.is_exact() && !event.may_be_repeated)?;
         // Insertions share their position with the deletion of their old key, or with each other.
         let is_new = history.is_new(at) || event.op == "c" && at == self.last_new;
         self.last_new = is_new.then_some(at)?;
         if self.inserted.0 != at.time_ms || self.inserted.1.len() == MAX_INSERTED {
             self.inserted = (at.time_ms, HashSet::new());
+            self.has_forgotten_keys = history.last_insertion_ms == at.time_ms;
         }
         match (event.op, &event.before, &event.after) {
             ("d", Some(before), _) => self.of_deletion(before),
             ("c", _, Some(after)) => {
                 self.inserted.1.insert(key_hash(after));
+                history.last_insertion_ms = at.time_ms;
                 is_new_key.then_some(Expectation::NoRow)
             }
             _ => None,
@@ -70,12 +80,19 @@ impl Expectations {
                 true => logged().next().is_some() || before.unmatched_bytes() > 0,
                 false => made_up > 0 && before.has_schema() && logged().next().is_some(),
             };
-        let is_new = self.inserted.1.contains(&key_hash(before))
+        let is_surely_new = self.inserted.1.contains(&key_hash(before));
+        let is_new = (is_surely_new || self.has_forgotten_keys)
             && (has_full_identity || before.has_schema())
             && logged().next().is_some();
+        // An older row may lack the values of a column that was added later.
+        let is_compared =
+            |&it: &usize| has_other_identity || is_surely_new || !before.columns().all[it].declared.is_partial;
         (has_other_identity || is_new).then(|| Expectation::Row {
-            values: logged().filter_map(|it| Some((it, before.text(it).ok()?.into_owned()))).collect(),
-            may_be_absent: self.may_lack_rows,
+            values: logged()
+                .filter(is_compared)
+                .filter_map(|it| Some((it, before.text(it).ok()?.into_owned())))
+                .collect(),
+            may_be_absent: self.may_lack_rows && !has_other_identity,
             may_be_defaults: has_other_identity && !before.has_schema() && before.unmatched_bytes() == 0,
             is_new: !has_other_identity,
         })

@@ -19,6 +19,8 @@ pub struct History {
     latest: Position,
     /// No event has had a later time, or a higher `lsn`.
     bound: Position,
+    /// When the latest transaction with an insertion committed, in milliseconds since 1970.
+    pub(super) last_insertion_ms: u64,
     /// The latest truncation.
     truncated_at: Position,
     /// Digests of the names of the first two upstream tables that events have come from.
@@ -40,6 +42,7 @@ impl History {
             }
             all.record(history.latest);
             all.bound.raise_to(history.bound);
+            all.last_insertion_ms = all.last_insertion_ms.max(history.last_insertion_ms);
             all.schemas.iter_mut().zip(&history.schemas).for_each(|(all, own)| all.extend(own));
             all.arrays.merge(&history.arrays);
             all.record_truncation(history.truncated_at);
@@ -93,9 +96,12 @@ impl History {
         }
     }
 
-    /// Whether a truncation has already removed whatever the event at this position did.
+    /// Whether a truncation has already removed whatever the event at this position did. An incremental snapshot's events have only a time.
     pub fn is_truncated(&self, at: Position) -> bool {
-        at.is_exact() && (at == self.truncated_at || at.is_before(self.truncated_at))
+        match at.is_exact() {
+            true => at == self.truncated_at || at.is_before(self.truncated_at),
+            false => (1..self.truncated_at.time_ms).contains(&at.time_ms),
+        }
     }
 
     /// Whether any event has had this column.

@@ -190,7 +190,7 @@ impl Interpreter {
                 event.may_be_repeated = self.events.record_key_change(event, is_new_key) || message.is_backlog;
                 (findings.lsn, self.may_be_half) =
                     (event.position.unwrap_or_default().lsn, message.mark != Mark::Debezium);
-                findings.expectation = self.expectations.of(event, is_new_key, &self.events.history);
+                findings.expectation = self.expectations.of(event, is_new_key, &mut self.events.history);
                 self.events.apply(event, rows)
             }
             Parsed::Tombstone(key) => {

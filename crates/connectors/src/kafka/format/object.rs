@@ -9,6 +9,7 @@ use seamline_sql::Type;
 use super::columns::Columns;
 use super::connect::{Field, Schema};
 use super::logical::Logical;
+use super::options::BinaryMode;
 use super::placeholder::Placeholder;
 use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::left_out;
@@ -211,7 +212,7 @@ impl Object<'_> {
         matches!(self.values[column].1, Cow::Owned(_))
     }
 
-    /// Whether a column has an array, a decimal or a string of bits that upstream may have TOASTed. An array counts twice, as it
+    /// Whether a column has an array, a decimal, a string of bits or a string of base 64 that upstream may have TOASTed. An array counts twice, as it
     /// stays outside when a neighbour shrinks. Larger values go first, so no other counts for more than it does.
     pub fn is_large_without_placeholder(&self, column: usize) -> bool {
         let (Presence::Value, text) = &self.values[column] else { return false };
@@ -219,8 +220,13 @@ impl Object<'_> {
             return false;
         } else if !text.starts_with('[') {
             let is_bits = || self.field(column).is_some_and(|it| matches!(it.logical, Logical::Bits(_)));
-            return 2 * text.len() > TOAST_THRESHOLD_BYTES
-                && (self.columns().all[column].ty == Type::Numeric || is_bits());
+            let own = &self.columns().all[column];
+            let is_base64 = || {
+                own.ty == Type::Bytea
+                    && matches!(own.declared.binary_mode, Some(BinaryMode::Base64 | BinaryMode::Base64UrlSafe))
+                    && self.field(column).is_none_or(|it| it.logical != Logical::Bytes)
+            };
+            return 2 * text.len() > TOAST_THRESHOLD_BYTES && (own.ty == Type::Numeric || is_bits() || is_base64());
         }
         let own_bytes = upstream_bytes(text);
         let mut row_bytes = own_bytes;

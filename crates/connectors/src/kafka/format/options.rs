@@ -40,6 +40,8 @@ pub enum DecimalMode {
 /// How a string stands for bytes.
 #[derive(Clone, Copy)]
 pub enum BinaryMode {
+    /// Also base 64 in JSON, but with a placeholder for an omitted value.
+    Bytes,
     Base64,
     Base64UrlSafe,
     Hex,
@@ -260,7 +262,8 @@ fn decimal_mode(name: &str) -> Option<DecimalMode> {
 
 fn binary_mode(name: &str) -> Option<BinaryMode> {
     match &*name.to_lowercase() {
-        "bytes" | "base64" => Some(BinaryMode::Base64),
+        "bytes" => Some(BinaryMode::Bytes),
+        "base64" => Some(BinaryMode::Base64),
         "base64-url-safe" => Some(BinaryMode::Base64UrlSafe),
         "hex" => Some(BinaryMode::Hex),
         _ => None,

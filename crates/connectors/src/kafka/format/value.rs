@@ -13,6 +13,7 @@ use super::json;
 use super::logical::{self, Logical, MICROSECOND_NANOS};
 use super::options::{BinaryMode, DecimalMode};
 use super::record::{Reason, set_option};
+use crate::rows::exceeds_scale;
 
 /// All that decides how one field's values are read.
 pub struct Conversion<'a> {
@@ -25,6 +26,40 @@ pub struct Conversion<'a> {
 impl Conversion<'_> {
     /// `ty` is the type of the column, or of its elements.
     pub fn text<'a>(&self, ty: Type, value: &'a str) -> Result<Cow<'a, str>, Reason> {
+        let text = self.decode(ty, value)?;
+        // The fewest digits of a narrow float are what its writer has meant.
+        match self.would_round(ty, if self.logical == Logical::Float { value } else { &text }) {
+            true => Err(format!(
+                "its column would round {text}. Widen the column, or create the table with the type that it has upstream"
+            )),
+            false => Ok(text),
+        }
+    }
+
+    /// Whether a value that had a type of its own would lose digits in this one. Any other is read as SQL reads its text.
+    fn would_round(&self, ty: Type, text: &str) -> bool {
+        let clock = || {
+            let from_hours = text.get(text.find(':')?.saturating_sub(2)..)?;
+            from_hours.split(|it: char| !matches!(it, '0'..='9' | ':' | '.')).next()
+        };
+        match (ty, self.column.precision) {
+            _ if !self.is_debezium && self.logical == Logical::Unknown => false,
+            (Type::Decimal { scale, .. }, _) => exceeds_scale(text, scale.into()),
+            (Type::Real, _) if self.logical == Logical::Plain => text.parse::<f64>().is_ok_and(|wide| {
+                let narrow = wide as f32;
+                wide.is_finite() && f64::from(narrow) != wide && narrow.to_string().parse() != Ok(wide)
+            }),
+            // Other producers' timestamps may be meant for a date.
+            _ if !self.is_debezium => false,
+            (Type::Date, _) => clock().is_some_and(|it| it.contains(|digit| matches!(digit, '1'..='9'))),
+            (Type::Time | Type::Timestamp | Type::TimestampTz, Some(digits @ ..6)) => {
+                clock().is_some_and(|it| exceeds_scale(it, digits as i64))
+            }
+            _ => false,
+        }
+    }
+
+    fn decode<'a>(&self, ty: Type, value: &'a str) -> Result<Cow<'a, str>, Reason> {
         let is_plain = matches!(self.logical, Logical::Unknown | Logical::Plain | Logical::Float);
         match (value.as_bytes().first(), ty) {
             (_, Type::Json | Type::Jsonb) if is_plain && !self.is_debezium => Ok(value.into()),
@@ -143,13 +178,13 @@ impl Conversion<'_> {
 
     fn bytes<'a>(&self, text: Cow<'a, str>) -> Result<Cow<'a, str>, Reason> {
         let is_base64 = matches!(self.logical, Logical::Bytes | Logical::Bits(_) | Logical::Decimal(_));
-        let bytes = match is_base64.then_some(BinaryMode::Base64).or(self.column.declared.binary_mode) {
-            Some(BinaryMode::Base64) => base64(&text)?,
+        let bytes = match is_base64.then_some(BinaryMode::Bytes).or(self.column.declared.binary_mode) {
+            Some(BinaryMode::Bytes | BinaryMode::Base64) => base64(&text)?,
             Some(BinaryMode::Base64UrlSafe) => BASE64_URL_SAFE.decode(&*text).map_err(not_base64)?,
             Some(BinaryMode::Hex) => hex::decode(&*text).map_err(|error| format!("invalid hex: {error}"))?,
             None if self.is_debezium => {
                 return Err(format!(
-                    "nothing says how its bytes are encoded: {}, or hex or base64-url-safe, as Debezium's \
+                    "nothing says how its bytes are encoded: {}, or bytes, hex or base64-url-safe, as Debezium's \
                      binary.handling.mode is",
                     set_option("binary_mode = 'base64'")
                 ));
