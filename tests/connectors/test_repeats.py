@@ -3,12 +3,15 @@
 import contextlib
 import json
 import signal
+import uuid
+from decimal import Decimal
 
 import pyarrow as pa
 import pytest
 from pyarrow import flight
 
 from harness import Stream, in_background, patiently, until
+from harness.releases import release_of_format_33
 
 IDS = pa.schema({"id": pa.int64()})
 
@@ -146,3 +149,55 @@ def test_asking_for_the_next_offset_fences_the_producers_stream(cluster):
     for question, saying in [({"table": "nowhere"}, "nowhere"), ({"producer": 1}, "the body of next_offset")]:
         with refusal(saying):
             next_offset(cluster, **question)
+
+
+ID, OTHER_ID = uuid.UUID(int=1), uuid.UUID(int=2)
+#: For each type, forms of one value, and then another value.
+FORMS = {
+    "time": (
+        [
+            pa.array([5], pa.time32("s")),
+            pa.array([5000], pa.time32("ms")),
+            pa.array([5_000_000], pa.time64("us")),
+            ["00:00:05"],
+        ],
+        pa.array([5], pa.time32("ms")),
+    ),
+    "time[]": (
+        [pa.array([[5]], pa.list_(pa.time32("s"))), pa.array([[5000]], pa.list_(pa.time32("ms"))), [["0:0:5"]]],
+        pa.array([[5]], pa.list_(pa.time32("ms"))),
+    ),
+    "uuid": ([[str(ID)], pa.array([ID.bytes], pa.binary(16)), [ID.hex]], [str(OTHER_ID)]),
+    "numeric(5, 2)": ([[Decimal("1.501")], [Decimal("1.50")], [Decimal("1.5")]], [Decimal(15)]),
+    "numeric": ([["1.5"], [Decimal("1.5")]], ["15"]),
+    "interval": ([["1 hour"], ["01:00:00"]], ["1 day"]),
+}
+
+
+def test_a_repeat_may_have_any_form_that_its_columns_take(cluster):
+    for number, (type, (forms, other)) in enumerate(FORMS.items()):
+        table = f"t{number}"
+        cluster.sql(f"CREATE TABLE {table} (id bigint, x {type})")
+        for form in forms:
+            send(cluster, 1, {"id": [1], "x": form}, table)
+        with refusal("other rows"):
+            send(cluster, 1, {"id": [1], "x": other}, table)
+        cluster.sql(f"ALTER TABLE {table} DROP COLUMN x")
+        for form in forms:
+            send(cluster, 1, {"id": [1], "x": form}, table)
+        assert cluster.sql(f"SELECT * FROM {table}") == [(1,)]
+
+
+def test_a_batch_from_before_the_digests_went_by_type_can_be_repeated(launch):
+    batch = {f"x{number}": forms[0] for number, (forms, _) in enumerate(FORMS.values())}
+    with release_of_format_33():
+        cluster = launch(workers=1)
+    cluster.sql(f"CREATE TABLE t ({', '.join(f'{name} {type}' for name, type in zip(batch, FORMS, strict=True))})")
+    send(cluster, 1, batch)
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
+    send(cluster, 1, batch)
+    with refusal("other rows"):
+        send(cluster, 1, batch | {"x0": pa.array([6], pa.time32("s"))})
+    assert cluster.value("SELECT count(*) FROM t") == 1

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 pub use self::lookup::{Lookup, MAX_LOOKUP_BYTES, Top};
 pub use self::phases::{PhaseTimes, ReadPhase};
@@ -330,11 +331,18 @@ pub struct StreamBatch {
     pub put: Put,
     /// Tells it from any other batch under the same offset.
     pub digest: Digest,
+    /// What a release before format 34 has stored in its place, if it has applied the same batch in the same Arrow types.
+    pub digest_as_sent: Digest,
 }
 
 /// One stream of batches into a table.
 #[async_trait]
 pub trait Producer: Send {
+    /// Is cancelled as soon as this worker hears that a newer stream has opened, which may be long before that is committed.
+    fn superseded(&self) -> CancellationToken {
+        CancellationToken::new()
+    }
+
     /// A stream fences older ones as it opens. This acknowledgement says that no recovery can undo that. It comes before that of any
     /// batch, and whether or not anyone asks for it.
     async fn takeover(&mut self) -> Result<Acknowledgement> {

@@ -21,7 +21,7 @@ use seamline_core::{Catalog, Error, Result};
 use seamline_sql::Target;
 use serde::Deserialize;
 
-use super::digest::digest;
+use super::digest::digests;
 use super::mapping::Mapping;
 use super::messages::{Messages, buffer_bytes};
 use super::{MAX_BATCH_BYTES, invalid, too_large};
@@ -41,7 +41,8 @@ pub struct Batch {
     pub offset: u64,
     /// As the producer sent it.
     sent: RecordBatch,
-    pub digest: Digest,
+    /// See [`digests`].
+    pub digests: (Digest, Digest),
     pub put: Put,
 }
 
@@ -66,9 +67,12 @@ impl Decoder {
         if bytes <= MAX_BATCH_BYTES {
             messages.reserve(bytes).await?;
         }
-        let put = self.attempt(cluster, |this| this.put(&sent).map_err(|error| at_offset(offset, error))).await?;
-        let digest = self.attempt(cluster, |_| digest(&sent).map_err(|error| at_offset(offset, error))).await?;
-        Ok(Some(Batch { offset, sent, digest, put }))
+        let map = |this: &mut Self| {
+            let (put, respelt) = this.mapping(sent.schema())?.put(&sent)?;
+            Ok((put, digests(&sent, respelt)?))
+        };
+        let (put, digests) = self.attempt(cluster, |this| map(this).map_err(|error| at_offset(offset, error))).await?;
+        Ok(Some(Batch { offset, sent, digests, put }))
     }
 
     /// Takes up the columns that its table has in `catalog`, and says whether those are other ones.
@@ -88,12 +92,8 @@ impl Decoder {
 
     /// Makes a batch's write anew, for the columns that the table has now.
     pub fn remap(&mut self, batch: &mut Batch) -> Result<()> {
-        let put = self.put(&batch.sent).map_err(|error| at_offset(batch.offset, error));
-        put.map(|put| batch.put = put)
-    }
-
-    fn put(&mut self, batch: &RecordBatch) -> Result<Put> {
-        self.mapping(batch.schema())?.put(batch)
+        let put = self.mapping(batch.sent.schema()).and_then(|mapping| mapping.put(&batch.sent));
+        put.map(|(put, _)| batch.put = put).map_err(|error| at_offset(batch.offset, error))
     }
 
     fn mapping(&mut self, schema: SchemaRef) -> Result<&Mapping> {

@@ -1,9 +1,12 @@
 //! The digest of a batch, by which a repeat is told from other rows under the same offset.
 //!
 //! It covers the values as the producer sent them, so `ALTER TABLE` doesn't change it. Nor does their layout: the order
-//! of the columns, the width of a number, the encoding of text, or what lies beneath a NULL.
+//! of the columns, the width of a number, the encoding of text, or what lies beneath a NULL. A time, a UUID, an interval or a decimal
+//! counts as its column's type reads it, even once that column has been dropped.
 //!
 //! Digests are stored, so every release must compute the same ones. XXH3 is frozen, and a test pins the rest.
+
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::buffer::{BooleanBuffer, OffsetBuffer};
@@ -13,11 +16,20 @@ use seamline_core::Result;
 use seamline_core::cluster::Digest;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::mapping::DELETE;
+use super::mapping::{DELETE, Respelt};
 
-/// The digest of a batch that has been found to be of an acceptable size once unpacked.
-pub fn digest(batch: &RecordBatch) -> Result<Digest> {
-    let mut columns = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| it.name()).zip(batch.columns()));
+/// The digest of a batch with these columns `respelt`; and that of the batch as it was sent, which formats before 34 have.
+/// It must have been found to be of an acceptable size once unpacked.
+pub fn digests(batch: &RecordBatch, respelt: Respelt) -> Result<(Digest, Digest)> {
+    let (as_sent, mut columns) = (digest(batch, batch.columns())?, batch.columns().to_vec());
+    respelt.into_iter().for_each(|(place, values)| columns[place] = values);
+    let is_as_sent = columns.iter().zip(batch.columns()).all(|(one, other)| Arc::ptr_eq(one, other));
+    Ok((if is_as_sent { as_sent } else { digest(batch, &columns)? }, as_sent))
+}
+
+/// That of a batch with these `columns` in place of its own.
+fn digest(batch: &RecordBatch, columns: &[ArrayRef]) -> Result<Digest> {
+    let mut columns = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| it.name()).zip(columns));
     columns.sort_by_key(|(name, _)| *name);
     let mut hasher = Hasher(Xxh3Default::new());
     hasher.numbers(&[batch.num_rows() as u64]);
@@ -126,7 +138,6 @@ fn integers(values: &ArrayRef) -> Result<Int64Array> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-    use std::sync::Arc;
 
     use arrow::array::{BooleanArray, ListArray, NullArray, StringArray};
     use arrow::compute::{concat, nullif};
@@ -136,7 +147,7 @@ mod tests {
 
     fn of(columns: &[(&str, &ArrayRef)]) -> u64 {
         let batch = RecordBatch::try_from_iter(columns.iter().map(|&(name, values)| (name, values.clone())));
-        digest(&batch.unwrap()).unwrap().get()
+        digests(&batch.unwrap(), Vec::new()).unwrap().0.get()
     }
 
     fn numbers(values: &[Option<i64>]) -> ArrayRef {

@@ -14,6 +14,9 @@ use crate::value::unpacked_bytes;
 
 pub const DELETE: &str = "_delete";
 
+/// Some of a batch's columns in another form, each with its place in the batch.
+pub type Respelt = Vec<(usize, ArrayRef)>;
+
 /// A stream's schema, checked against its table.
 pub struct Mapping {
     target: Target,
@@ -21,6 +24,8 @@ pub struct Mapping {
     /// For each of the target's columns, where the stream has it, and its type.
     sources: Vec<(usize, Type)>,
     delete: Option<usize>,
+    /// Where the stream has the dropped columns whose types have [several forms](has_several_forms), and those types.
+    dropped: Vec<(usize, Type)>,
     /// What each row takes in the columns that were dropped.
     left_out_bytes: usize,
 }
@@ -30,7 +35,7 @@ impl Mapping {
     pub fn new(target: Target, schema: SchemaRef) -> Result<Self> {
         let table = target.relation.clone();
         let mut target = target.without_added(|column| schema.index_of(&table.columns[column].name).is_err());
-        let (mut sources, mut delete) = (vec![None; target.columns.len()], None);
+        let (mut sources, mut delete, mut dropped) = (vec![None; target.columns.len()], None, Vec::new());
         for (source, field) in schema.fields().iter().enumerate() {
             let name = field.name();
             target.binding.add(Premise::NoOtherColumn(target.table, name.clone(), table.position(name)));
@@ -38,7 +43,11 @@ impl Mapping {
                 Some(column) => &mut sources[column],
                 None if name == DELETE && *field.data_type() == DataType::Boolean => &mut delete,
                 None if name == DELETE => return Err(invalid(format!("column \"{DELETE}\" must be boolean"))),
-                None if table.evolution.dropped_names.contains(name) => continue,
+                None if table.evolution.dropped_names.contains(name) => {
+                    let ty = table.evolution.dropped_indices.get(name).map(|&index| Type::of(&table.columns[index]));
+                    dropped.extend(ty.filter(|&ty| has_several_forms(ty)).map(|ty| (source, ty)));
+                    continue;
+                }
                 None => return Err(invalid(format!("table \"{}\" has no column \"{name}\"", table.name))),
             };
             if slot.replace(source).is_some() {
@@ -50,7 +59,7 @@ impl Mapping {
             return Err(invalid(format!("column \"{column}\" of table \"{}\" is missing", table.name)));
         }
         let sources = sources.into_iter().flatten().zip(target.types()).collect();
-        let mapping = Self { left_out_bytes: target.left_out_bytes(), target, schema, sources, delete };
+        let mapping = Self { left_out_bytes: target.left_out_bytes(), target, schema, sources, delete, dropped };
         // Wrong types show without any rows.
         for (column, &(source, _)) in mapping.sources.iter().enumerate() {
             mapping.accept(column, &new_empty_array(mapping.schema.field(source).data_type()), None)?;
@@ -64,8 +73,8 @@ impl Mapping {
         batch.columns().iter().map(unpacked_bytes).fold(0, usize::saturating_add).max(left_out)
     }
 
-    /// The write that a batch of this schema asks for.
-    pub fn put(&self, batch: &RecordBatch) -> Result<Put> {
+    /// The write that a batch of this schema asks for; and those of its columns that have several forms, as their types store them.
+    pub fn put(&self, batch: &RecordBatch) -> Result<(Put, Respelt)> {
         let table = &self.target.relation;
         let Kind::Table { key } = &table.kind else { unreachable!("a target is a table") };
         let deletes = self.delete.map(|source| batch.column(source).as_boolean()).filter(|d| d.true_count() > 0);
@@ -83,21 +92,41 @@ impl Mapping {
                 deletes.as_ref().filter(|_| !key.contains(&self.target.columns[column])),
             )
         });
-        let columns = columns.collect::<Result<_>>()?;
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        let kept = self.sources.iter().zip(&columns).filter(|((_, ty), _)| has_several_forms(*ty));
+        let kept = kept.map(|(&(source, _), values)| (source, values.clone()));
+        let stored =
+            |&(source, ty): &(usize, Type)| Some((source, stored_as(ty, batch.column(source), deletes.as_ref()).ok()?));
+        let respelt = kept.chain(self.dropped.iter().filter_map(stored)).collect();
         let deletes = deletes.map(|deletes| deletes.values().iter().collect()).unwrap_or_default();
-        self.target.put(columns, deletes).map_err(|(row, error)| invalid(format!("row {row}: {}", error.message)))
+        let put = self.target.put(columns, deletes);
+        Ok((put.map_err(|(row, error)| invalid(format!("row {row}: {}", error.message)))?, respelt))
     }
 
     /// `values` as the target's `column` stores them, with NULL in the `ignored` rows whatever was there.
     fn accept(&self, column: usize, values: &ArrayRef, ignored: Option<&BooleanArray>) -> Result<ArrayRef> {
-        let mut values = values.clone();
-        if values.as_any_dictionary_opt().is_some_and(|dictionary| *dictionary.values().data_type() == DataType::Utf8) {
-            values = cast(&values, &DataType::Utf8)?;
-        }
-        if let Some(ignored) = ignored {
-            values = nullif(&values, ignored)?;
-        }
         let name = &self.target.relation.columns[self.target.columns[column]].name;
-        self.sources[column].1.accept(&values).map_err(|error| invalid(format!("column \"{name}\": {}", error.message)))
+        stored_as(self.sources[column].1, values, ignored)
+            .map_err(|error| invalid(format!("column \"{name}\": {}", error.message)))
     }
+}
+
+fn stored_as(ty: Type, values: &ArrayRef, ignored: Option<&BooleanArray>) -> Result<ArrayRef> {
+    let mut values = values.clone();
+    if values.as_any_dictionary_opt().is_some_and(|dictionary| *dictionary.values().data_type() == DataType::Utf8) {
+        values = cast(&values, &DataType::Utf8)?;
+    }
+    if let Some(ignored) = ignored {
+        values = nullif(&values, ignored)?;
+    }
+    ty.accept(&values)
+}
+
+/// Whether a producer may send a value of this type in forms that only the type shows to be equal, such as a time as text or
+/// in either unit of a `time32`.
+fn has_several_forms(ty: Type) -> bool {
+    matches!(
+        ty.element().unwrap_or(ty),
+        Type::Time | Type::Uuid | Type::Interval | Type::Numeric | Type::Decimal { .. }
+    )
 }

@@ -208,9 +208,9 @@ async fn receive(
         let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
         while let Some(first) = batches.front().map(|batch| batch.offset) {
             let group = batches.iter().zip(first..).take_while(|(batch, offset)| batch.offset == *offset);
-            let mut group = Vec::from_iter(
-                group.map(|(batch, offset)| (offset, StreamBatch { put: batch.put.clone(), digest: batch.digest })),
-            );
+            let mut group = Vec::from_iter(group.map(|(Batch { put, digests, .. }, offset)| {
+                (offset, StreamBatch { put: put.clone(), digest: digests.0, digest_as_sent: digests.1 })
+            }));
             group.iter_mut().for_each(|(_, batch)| batch.put.binding.merge(rights_for(&batch.put).clone()));
             let mut admitted = producer.send_all(group);
             while let Some(acknowledgement) = admitted.next().await {

@@ -33,6 +33,7 @@ use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::inbox::{Origin, Pending};
 use super::offsets::Key;
@@ -107,6 +108,8 @@ struct StreamId {
 struct Position {
     /// The only stream that may send. None while all have been refused.
     newest_stream: Option<StreamId>,
+    /// See [`Producer::superseded`], for that stream.
+    superseded: CancellationToken,
     /// The rank of its [`Fence`], or before any has opened the one that is committed.
     rank: u64,
     /// The last offset admitted.
@@ -161,6 +164,8 @@ enum FromHome {
     Opened(Result<Opened>),
     Admitted(Result<()>),
     Acknowledged(Result<Epoch>),
+    /// Sent unasked: see [`Producer::superseded`].
+    Superseded,
 }
 
 impl Shared {
@@ -216,10 +221,12 @@ impl Shared {
             return Err(recovering());
         };
         let opened = opened?;
-        let (batches, to_forward) = mpsc::unbounded_channel();
+        let (requests, to_forward) = mpsc::unbounded_channel();
+        let away = Away { requests, superseded: CancellationToken::new() };
+        let forwarding = forward(link, to_forward, away.superseded.clone());
         // The producer hears that its home is gone as soon as the leader knows.
-        self.serving.spawn(async move { peers.unless_gone(&address, forward(link, to_forward).map(Ok)).await });
-        Ok((Box::new(Away(batches)), opened))
+        self.serving.spawn(async move { peers.unless_gone(&address, forwarding.map(Ok)).await });
+        Ok((Box::new(away), opened))
     }
 
     /// Fails if a new stream had arrived while a generation ran that has ended since.
@@ -251,10 +258,11 @@ impl Shared {
             digests::committed_token(&*snapshot, key.0, &key.1),
             digests::committed_token(&*snapshot, by_name.0, &by_name.1)
         )?;
-        let Position { newest_stream: newest, rank, token: latest, renames, undecided, .. } = {
+        let Position { newest_stream: newest, superseded, rank, token: latest, renames, undecided, .. } = {
             let mut positions = assignment.producers.positions.lock();
             let first = Position {
                 newest_stream: None,
+                superseded: CancellationToken::new(),
                 rank,
                 offset,
                 token: committed,
@@ -283,6 +291,7 @@ impl Shared {
                 }
             };
             if is_newest {
+                std::mem::take(&mut position.superseded).cancel();
                 (position.newest_stream, position.rank) = (Some(stream), rank);
                 position.token = token_after(position.token, token, snapshot.commit.epoch);
             }
@@ -306,6 +315,7 @@ impl Shared {
                 snapshots: self.snapshots.clone(),
                 key,
                 stream,
+                superseded,
                 rank,
                 token,
                 renames,
@@ -329,6 +339,12 @@ impl Shared {
         sender.send(&FromHome::Opened(opened.as_ref().map(|(_, opened)| opened.clone()).map_err(Clone::clone))).await?;
         let (mut producer, _) = opened?;
 
+        let superseded = producer.superseded();
+        let warn = async {
+            superseded.cancelled().await;
+            sender.send(&FromHome::Superseded).await?;
+            std::future::pending().await
+        };
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
         let admit = async {
             loop {
@@ -349,6 +365,7 @@ impl Shared {
         tokio::select! {
             biased;
             () = sender.broken() => Ok(()),
+            ended = warn => ended,
             ended = acknowledge => ended,
             ended = admit => ended,
         }
@@ -415,6 +432,7 @@ struct AtHome {
     snapshots: Arc<Snapshots>,
     key: Key,
     stream: StreamId,
+    superseded: CancellationToken,
     /// That of its [`Fence`], unless it has been fenced.
     rank: u64,
     token: Token,
@@ -428,6 +446,10 @@ struct AtHome {
 
 #[async_trait]
 impl Producer for AtHome {
+    fn superseded(&self) -> CancellationToken {
+        self.superseded.clone()
+    }
+
     /// Admits its rank. The [relay](super::resumption) asks for that before it sends any batch.
     async fn takeover(&mut self) -> Result<Acknowledgement> {
         let (assignment, origin) = (&self.assignment, Origin::Producer(self.key.clone()));
@@ -455,7 +477,7 @@ impl Producer for AtHome {
 
 impl AtHome {
     async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
-        let StreamBatch { mut put, digest } = batch;
+        let StreamBatch { mut put, digest, digest_as_sent } = batch;
         let mut binding = std::mem::take(&mut put.binding);
         let catalog = self.check(&binding)?.clone().expect("an open stream has set it");
         if self.token == Token::None {
@@ -485,7 +507,9 @@ impl AtHome {
             "a gap"
         } else if !self.turn_to_page_of(offset).await? {
             "a batch that is too old to be told from a repeat"
-        } else if digests::digest_of(&self.page, offset).is_some_and(|applied| applied != digest) {
+        } else if digests::digest_of(&self.page, offset)
+            .is_some_and(|applied| ![digest, digest_as_sent].contains(&applied))
+        {
             "other rows have been applied under this offset"
         } else {
             // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
@@ -620,13 +644,16 @@ pub(super) fn acknowledgement(assignment: Arc<WorkerAssignment>, pending: Pendin
 type Verdict = oneshot::Sender<Result<Acknowledgement>>;
 
 /// A stream whose home is another worker. Its queue is bounded by its callers, who wait for the home's verdicts.
-struct Away(mpsc::UnboundedSender<(Encoded, Verdict)>);
+struct Away {
+    requests: mpsc::UnboundedSender<(Encoded, Verdict)>,
+    superseded: CancellationToken,
+}
 
 impl Away {
     /// Puts a request on its way at once, and returns the wait for its verdict.
     fn post(&self, request: ToHome) -> impl Future<Output = Result<Acknowledgement>> + use<> {
         let (verdict, admitted) = oneshot::channel();
-        let posted = Encoded::new(&request).map(|request| drop(self.0.send((request, verdict))));
+        let posted = Encoded::new(&request).map(|request| drop(self.requests.send((request, verdict))));
         async move {
             posted?;
             admitted.await.map_err(|_| recovering())?
@@ -636,6 +663,10 @@ impl Away {
 
 #[async_trait]
 impl Producer for Away {
+    fn superseded(&self) -> CancellationToken {
+        self.superseded.clone()
+    }
+
     async fn takeover(&mut self) -> Result<Acknowledgement> {
         self.post(ToHome::Takeover).await
     }
@@ -652,7 +683,11 @@ impl Producer for Away {
 }
 
 /// Sends batches to their home, and passes on its answers, until none are left to come.
-async fn forward(mut link: Link, mut batches: mpsc::UnboundedReceiver<(Encoded, Verdict)>) -> Option<()> {
+async fn forward(
+    mut link: Link,
+    mut batches: mpsc::UnboundedReceiver<(Encoded, Verdict)>,
+    superseded: CancellationToken,
+) -> Option<()> {
     let (mut unadmitted, mut unacknowledged) = (VecDeque::<Verdict>::new(), VecDeque::new());
     let mut is_open = true;
     while is_open || !unadmitted.is_empty() || !unacknowledged.is_empty() {
@@ -667,6 +702,7 @@ async fn forward(mut link: Link, mut batches: mpsc::UnboundedReceiver<(Encoded, 
                     }));
                 }
                 FromHome::Acknowledged(epoch) => drop(unacknowledged.pop_front()?.send(epoch)),
+                FromHome::Superseded => superseded.cancel(),
                 FromHome::Opened(_) => return None,
             },
             batch = batches.recv(), if is_open => match batch {

@@ -1,10 +1,10 @@
 //! A producer's stream outlasts its generation. The worker that has accepted it keeps each batch until that is acknowledged, opens the
 //! stream again at the next home, and resends them, as the client would have had to. The home skips those that were committed.
 //!
-//! > A stream is resumed only if no newer one of its producer has had its rank committed.
+//! > A stream is resumed only if no newer one of its producer has had its rank committed, or is known to have opened.
 //!
 //! So it presents the [fence](crate::network::Fence) of its first opening. Each stream sends its rank as it opens, ahead of its batches, and
-//! resends that as it would a batch. Whatever prevents a resumption, the client gets the `UNAVAILABLE` that ended the
+//! resends that as it would a batch. A failure can undo that write, so the home also tells the older stream's worker at once. Whatever prevents a resumption, the client gets the `UNAVAILABLE` that ended the
 //! stream, and decides for itself.
 
 use std::collections::VecDeque;
@@ -147,12 +147,14 @@ impl Relay {
         // When it was interrupted, unless a batch has been acknowledged since.
         let mut stuck_since = None;
         loop {
+            let superseded = stream.superseded();
             let Err(error) = self.pass_to(stream, &mut stuck_since).await else { return Ok(()) };
             let sent = self.sent.get_mut();
             sent.append(&mut self.unsent);
             std::mem::swap(sent, &mut self.unsent);
             let deadline = *stuck_since.get_or_insert_with(Instant::now) + TIMEOUT;
-            if !is_interruption(&error) || self.unsent.iter().any(|it| it.batch.is_none()) {
+            if !is_interruption(&error) || superseded.is_cancelled() || self.unsent.iter().any(|it| it.batch.is_none())
+            {
                 return Err(recovering());
             }
             let reopening = async {

@@ -189,6 +189,30 @@ async fn a_newer_stream_that_sends_nothing_fences_the_older_for_good() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newer_stream_fences_the_older_although_it_is_lost_before_any_commit() {
+    let (rig, a, b) = Rig::start().await;
+    let (mut older, mut newer) = (Vec::new(), Vec::new());
+    for name in PRODUCERS {
+        older.push(a.produce(TABLE, name, Duration::ZERO).await.unwrap());
+        older.last_mut().unwrap().send(1, batch(1)).await.unwrap().await.unwrap();
+    }
+    a.command(Command::HoldCommits(true)).await.unwrap();
+    for name in PRODUCERS {
+        newer.push(b.produce(TABLE, name, Duration::ZERO).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    rig.cut_off("b");
+    drop(newer);
+    tokio::time::sleep(MINUTE).await;
+    a.command(Command::HoldCommits(false)).await.unwrap();
+    for mut stream in older {
+        let refusal = stream.send(2, batch(2)).await.err().unwrap();
+        assert!([SqlState::UNAVAILABLE, SqlState::FENCED].contains(&refusal.state));
+    }
+    assert_eq!(rows(&a).await, [1; PRODUCERS.len()]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silent() {
     let (rig, a, b) = Rig::start().await;
     let mut unacknowledged = Vec::new();

@@ -257,7 +257,8 @@ pub fn row(n: i64) -> Put {
 }
 
 pub fn batch(n: i64) -> StreamBatch {
-    StreamBatch { put: row(n), digest: (n as u64).try_into().unwrap() }
+    let digest = (n as u64).try_into().unwrap();
+    StreamBatch { put: row(n), digest, digest_as_sent: digest }
 }
 
 pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {

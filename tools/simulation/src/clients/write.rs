@@ -78,7 +78,12 @@ impl Session {
             let put = Put { deletes, ..Put::new(table, self.typed(&rows, &columns)) };
             let is_reused = offset % 4 == 0 && world.audit().ledger.reuses_offsets;
             if is_reused && offset <= world.audit().ledger.streams[index].acknowledged {
-                let other = producer.send(offset as u64, StreamBatch { put: put.clone(), digest: Digest::MAX }).await;
+                let other = producer
+                    .send(
+                        offset as u64,
+                        StreamBatch { put: put.clone(), digest: Digest::MAX, digest_as_sent: Digest::MAX },
+                    )
+                    .await;
                 // A home that has been replaced unawares may admit it as its next batch, but can't commit it.
                 if let Ok(acknowledgement) = other {
                     acknowledgement.await?;
@@ -87,13 +92,14 @@ impl Session {
             }
             // The ledger has one batch for each offset, so that will do for its digest.
             let digest = Digest::new(offset as u64).expect("offsets start at 1");
-            let acknowledgement = match producer.send(offset as u64, StreamBatch { put, digest }).await {
-                Err(error) if error.state == SqlState::FENCED => {
-                    Mark::StreamFenced.hit();
-                    break;
-                }
-                sent => sent?,
-            };
+            let acknowledgement =
+                match producer.send(offset as u64, StreamBatch { put, digest, digest_as_sent: digest }).await {
+                    Err(error) if error.state == SqlState::FENCED => {
+                        Mark::StreamFenced.hit();
+                        break;
+                    }
+                    sent => sent?,
+                };
             acknowledgements.push(tokio::spawn(async move {
                 let epoch = acknowledgement.await?;
                 let mut audit = world.audit();
