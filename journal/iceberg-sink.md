@@ -8,7 +8,7 @@ That rules out equality deletes, so it must know where each deleted row lies. An
 ## The design
 
 The table is the sink's only state. Each round loads it, takes the cluster's latest commit after that, and commits on the condition that the loaded snapshot is still current.
-Only the chosen options were built, so the others' costs are reasoned, not measured.
+Compaction and expiry have [changed since](iceberg-sink-readers-and-owners.md). Only the chosen options were built, so the others' costs are reasoned, not measured.
 
 | question | chosen | what lost, and why |
 | --- | --- | --- |
@@ -73,7 +73,7 @@ A tester who had not written the sink compared it with `format/spec.md` and the 
 
 ## What stands in the way, and what is untested
 
-- One thread writes a sink. If its first snapshot takes over ten minutes, the changes since are gone, and it writes all rows again, each time. Renewing the retention during a round would end that.
+- One thread writes a sink. A round that took over ten minutes [was repeated for ever](bugs/sink-rewrote-for-ever.md).
 - Beyond the cache, a commit with deletes fetches whole data files for their keys. It could fetch only the key's columns, and skip files by their bounds.
 - No test has bitmaps that outgrow their share of memory.
 - Only SeaweedFS's catalog was tried, with pyiceberg, DuckDB and `COPY` as readers. Spark, Trino and a running Java catalog were not.

@@ -7,7 +7,6 @@ import random
 import re
 import signal
 import threading
-from collections import Counter
 from concurrent.futures import Future
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
@@ -16,110 +15,10 @@ from pathlib import Path
 import psycopg
 import pyarrow as pa
 import pytest
-from pyarrow.fs import FileSelector, S3FileSystem
+from pyarrow.fs import FileSelector
 
 from harness import PATIENCE_S, in_background, patiently, refused, until
-from harness.catalog_front import CatalogFront
-from harness.iceberg import CatalogBucket
-
-UNAVAILABLE = 503, b"{}"
-ALL_ROWS = "a sink writes all rows"
-
-
-def bag(rows):
-    return Counter(tuple(tuple(it) if isinstance(it, list) else it for it in row) for row in rows)
-
-
-class Lake:
-    """A warehouse, and the table `shop.v` in it."""
-
-    def __init__(self, stack, launch):
-        self.bucket, self._launch = stack.enter_context(CatalogBucket()), launch
-        self.front = stack.enter_context(CatalogFront(self.bucket.address))
-        self.catalog = self.bucket.pyiceberg
-        self.s3 = S3FileSystem(endpoint_override=f"http://127.0.0.1:{self.bucket.port}", anonymous=True)
-
-    def launch(self, **flags):
-        places = ["s3://warehouse", self.front.address]
-        flags = {"workers": 2, "external": places, "environment": self.bucket.flags()["environment"]} | flags
-        self.cluster = self._launch(**flags)
-        return self.cluster
-
-    def sink(self, name="s", of="v", **options):
-        given = {"connector": "iceberg", "catalog": self.front.address, "warehouse": "s3://warehouse"}
-        given |= {"table": "shop.v", "primary_key": "id", "commit_interval": "50 ms"} | options
-        listed = ", ".join(f"{option} = '{value}'" for option, value in given.items() if value is not None)
-        return f"CREATE SINK {name} FROM {of} WITH ({listed})"
-
-    def start(self, rows=1000, **options):
-        """The sink is of a view of the table `t`."""
-        self.cluster.sql(
-            "CREATE TABLE t (id int PRIMARY KEY, n bigint, note text)",
-            f"INSERT INTO t SELECT i, 0, md5(i::text) FROM generate_series(1, {rows}) i",
-            "CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE n >= 0",
-        )
-        self.cluster.await_ready("v")
-        self.cluster.sql(self.sink(**options))
-        self.settle()
-
-    def table(self):
-        return self.catalog.load_table("shop.v")
-
-    def rows(self, snapshot=None, **scan):
-        return bag(row.values() for row in self.table().scan(snapshot_id=snapshot, **scan).to_arrow().to_pylist())
-
-    def snapshots(self):
-        return sorted(self.table().snapshots(), key=lambda it: it.sequence_number)
-
-    def live_rows(self):
-        """By the current snapshot's summary."""
-        summaries = [it.summary for it in self.snapshots()]
-        return summaries and int(summaries[-1]["total-records"]) - int(summaries[-1]["total-position-deletes"])
-
-    def settle(self, view="v"):
-        """Waits until pyiceberg reads the view's rows, and returns those."""
-        expected = bag(patiently(self.cluster.sql, f"SELECT * FROM {view}"))
-        until(lambda: self.table().current_snapshot() and self.rows() == expected, "the table has the view's rows")
-        return expected
-
-    def check_all_readers(self, view="v"):
-        expected = self.settle(view)
-        with self.bucket.duckdb() as duckdb:
-            assert bag(duckdb.sql("SELECT * FROM lake.shop.v").fetchall()) == expected
-        assert bag(self.copied(view)) == expected
-
-    def copied(self, view):
-        options = f"FORMAT iceberg, CATALOG '{self.front.address}', WAREHOUSE 's3://warehouse'"
-        return self.cluster.sql(
-            "DROP TABLE IF EXISTS copied",
-            f"CREATE TABLE copied AS SELECT * FROM {view} WHERE false",
-            f"COPY copied FROM 'shop.v' ({options})",
-            "SELECT * FROM copied",
-        )
-
-    def stored(self):
-        """The names of the sink's files."""
-        files = self.s3.get_file_info(FileSelector("warehouse/shop/v", recursive=True))
-        return {file.base_name for file in files if file.base_name.startswith("seamline-")}
-
-    def needed(self):
-        """The names of all snapshots' files."""
-        table, paths = self.table(), set()
-        for snapshot in table.snapshots():
-            paths.add(snapshot.manifest_list)
-            for manifest in snapshot.manifests(table.io):
-                paths |= {
-                    manifest.manifest_path,
-                    *(it.data_file.file_path for it in manifest.fetch_manifest_entry(table.io)),
-                }
-        return {path.rpartition("/")[2] for path in paths}
-
-    def await_down(self, saying, cluster=None):
-        query = "SELECT coalesce(error, '') FROM seamline.sinks WHERE name = 's'"
-        until(lambda: saying in (cluster or self.cluster).value(query), f"the sink says: {saying}")
-
-    def full_writes(self):
-        return len(self.cluster.logged(ALL_ROWS))
+from harness.iceberg_sink import ALL_ROWS, UNAVAILABLE, Lake, bag
 
 
 @pytest.fixture
@@ -151,10 +50,11 @@ def test_each_snapshot_is_the_view_at_its_epoch(lake):
             lake.settle()
     lake.check_all_readers()
     states.append((lake.rows(), since, cluster.value("SELECT current_epoch()")))
-    snapshots = lake.snapshots()
+    snapshots = lake.versions()
     epochs = [int(it.summary["seamline.epoch"]) for it in snapshots]
     assert len(epochs) > 10 and epochs == sorted(set(epochs))
-    for snapshot, epoch in zip(snapshots, epochs, strict=True):
+    for snapshot in lake.snapshots():
+        epoch = int(snapshot.summary["seamline.epoch"])
         assert lake.rows(snapshot.snapshot_id) in [rows for rows, first, last in states if first <= epoch <= last]
     assert any(int(it.summary["total-position-deletes"]) for it in snapshots)
     assert lake.full_writes() == 1
@@ -164,7 +64,7 @@ def test_each_snapshot_is_the_view_at_its_epoch(lake):
     # A change that is undone within an epoch is none.
     cluster.sql("BEGIN", "UPDATE t SET n = n + 1", "UPDATE t SET n = n - 1", "COMMIT")
     cluster.pass_commits(10)
-    assert len(lake.snapshots()) == len(snapshots)
+    assert len(lake.versions()) == len(snapshots)
     cluster.sql("TRUNCATE t")
     lake.check_all_readers()
     assert lake.snapshots()[-1].summary["total-data-files"] == "0"
@@ -224,7 +124,7 @@ def test_kills_in_the_middle_of_commits_lose_and_repeat_nothing(lake):
     cluster, rng = lake.launch(), random.Random(2)
     lake.start()
     for step, moment in enumerate(["before", "after", "late", "too late"] * 2, 1):
-        arrived, released, count = Future(), threading.Event(), len(lake.snapshots())
+        arrived, released, count = Future(), threading.Event(), len(lake.versions())
 
         def hold(forward, _, arrived=arrived, released=released):
             lake.front.pass_commits()
@@ -252,7 +152,7 @@ def test_kills_in_the_middle_of_commits_lose_and_repeat_nothing(lake):
         if moment == "too late":
             assert forward()[0] == 409
         lake.check_all_readers()
-        assert len(lake.snapshots()) == count + 1, moment
+        assert len(lake.versions()) == count + 1, moment
     cluster.kill()
     cluster.start()
     patiently(cluster.sql, change(rng, 99))
@@ -338,17 +238,16 @@ def test_files_and_snapshots_do_not_pile_up(lake):
     with lake.s3.open_output_stream("warehouse/shop/v/data/another.parquet") as file:
         file.write(b"not the sink's")
     for step in range(1, 61):
-        cluster.sql(change(rng, step))
-        until(lambda step=step: lake.snapshots()[-1].sequence_number == step + 1, "there is a new snapshot")
+        lake.commit(change(rng, step))
         total = {
             name: int(lake.snapshots()[-1].summary[f"total-{name}"])
             for name in ("data-files", "delete-files", "records", "position-deletes")
         }
         assert total["delete-files"] <= total["data-files"] <= 13 and 3 * total["position-deletes"] < total["records"]
-        assert len(lake.snapshots()) <= 4 + 1 + 1
+        until(lambda: len(lake.versions()) <= 4 + 1 + 1, "the oldest snapshots have expired")
     lake.check_all_readers()
     until(lambda: lake.stored() == lake.needed(), "only the snapshots' files are left")
-    assert lake.rows(tagged) == first_rows and len(lake.snapshots()) >= 5 and lake.full_writes() == 1
+    assert lake.rows(tagged) == first_rows and len(lake.versions()) >= 5 and lake.full_writes() == 1
     assert lake.s3.get_file_info("warehouse/shop/v/data/another.parquet").is_file
     files = lake.s3.get_file_info(FileSelector("warehouse/shop/v/metadata"))
     assert 21 <= sum(file.base_name.endswith(".metadata.json") for file in files) <= 25

@@ -1,6 +1,7 @@
 """Stands between a cluster and an Iceberg catalog, so that a test can act in the middle of a commit."""
 
 import contextlib
+import functools
 import json
 import threading
 import urllib.error
@@ -21,7 +22,11 @@ class Handler(BaseHTTPRequestHandler):
                 return 400, b'{"error": {"message": "one snapshot id in each update"}}'
             return front.forward(self.path, body)
 
-        status, answer = front.on_commit(forward, *added) if added else forward()
+        if any(it["action"] == "remove-snapshots" for it in request.get("updates", [])):
+            send = functools.partial(front.on_expiry, forward)
+        else:
+            send = forward
+        status, answer = front.on_commit(send, added[-1]) if added else send()
         with contextlib.suppress(OSError):
             self.send_response(status)
             self.send_header("Content-Length", len(answer))
@@ -35,7 +40,8 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class CatalogFront(ThreadingHTTPServer):
-    """`on_commit` gets a function that passes the request on, and the new snapshot. Both return a status and a body."""
+    """`on_commit` gets a function that passes the request on, and the last new snapshot. Both return a
+    status and a body. `on_expiry` gets only the function, for a request that removes snapshots."""
 
     def __init__(self, catalog):
         super().__init__(("127.0.0.1", 0), Handler)
@@ -49,6 +55,7 @@ class CatalogFront(ThreadingHTTPServer):
 
     def pass_commits(self):
         self.on_commit = lambda forward, _: forward()
+        self.on_expiry = lambda forward: forward()
 
     def forward(self, path, body):
         request = urllib.request.Request(self.catalog + path, body, {"Content-Type": "application/json"})

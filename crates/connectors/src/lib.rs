@@ -15,6 +15,7 @@ mod iceberg;
 mod job;
 mod kafka;
 mod ledger;
+mod long_round;
 mod moment;
 mod options;
 mod ownership;

@@ -17,6 +17,7 @@ use seamline_core::{Position, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::job::{DOWN, Job, offsets};
+use crate::long_round::outlasting;
 use crate::vault::Vault;
 
 /// For how long a destination can be away, and still be sent only what it has missed.
@@ -119,7 +120,8 @@ async fn send_commits(
         let Some(sink) = snapshot.catalog().get(id).cloned() else { return Ok(()) };
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
-        if destination.advance(&snapshot, &sink).await? {
+        let retain = |span| retained(job, cluster, id, span);
+        if outlasting(retention, retain, destination.advance(&snapshot, &sink)).await? {
             stored.set(None).await;
             job.report(id, None);
             job.report_lag(id, Some(began), None);

@@ -42,7 +42,7 @@ pub trait Warehouse: Storage {
     fn delete_all(&self, urls: &[String]) -> Result<()>;
 }
 
-/// The contents of many files, given with their sizes. Only a few small ones are held at a time, or one large one.
+/// The contents or the error of each of many files, given with their sizes. Only a few small ones are held at a time, or one large one.
 pub fn read_each(storage: Arc<dyn Storage>, files: Vec<(String, u64)>) -> impl Iterator<Item = Result<Bytes>> + Send {
     let mut files = files.into_iter().peekable();
     let next_few = move || {
@@ -58,7 +58,10 @@ pub fn read_each(storage: Arc<dyn Storage>, files: Vec<(String, u64)>) -> impl I
     };
     std::iter::from_fn(next_few).flat_map(move |urls| match storage.read_all(&urls) {
         Ok(files) => files.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error)],
+        Err(error) if [SqlState::MISSING, SqlState::FORBIDDEN].contains(&error.state) => {
+            urls.iter().map(|url| storage.read(url)).collect()
+        }
+        Err(error) => vec![Err(error); urls.len()],
     })
 }
 

@@ -12,6 +12,7 @@ mod define;
 mod ownership;
 mod round;
 mod settings;
+mod upkeep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,14 +25,14 @@ use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::{Position, RelationId, Result, SqlState};
 use seamline_lakehouse::Warehouse;
 use seamline_lakehouse::iceberg::Catalog;
-use seamline_lakehouse::iceberg::write::{Commit, KeyCache, Table, sweep};
+use seamline_lakehouse::iceberg::write::{Commit, KeyCache, Table, Update};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 pub use self::define::define;
 use self::ownership::{Owner, SINK_ID};
-use self::round::{POSITION, Round};
+use self::round::{POSITION, Round, baseline, needs_all_rows};
 pub use self::settings::CONNECTOR;
 use self::settings::Settings;
 use crate::job::{Job, RETRY_AFTER, contained, offsets, panicked};
@@ -51,7 +52,9 @@ static TURNS: Semaphore = Semaphore::const_new(4);
 struct Kept {
     keys: Arc<Mutex<KeyCache>>,
     /// One that the catalog hasn't confirmed. It is sent again, so that a catalog which refuses commits gets no pile of files.
-    unconfirmed: Option<Commit>,
+    unconfirmed: Option<Arc<Commit>>,
+    /// The last request to the catalog, until it is known to have undone nothing that others did while it was on its way.
+    unreviewed: Option<Update>,
     /// A snapshot's id, and a later position than its own at which the relation had the same rows. Without it, a sink whose relation
     /// has rested for longer than changes are retained would write all rows.
     unchanged: Option<(i64, Position)>,
@@ -114,8 +117,18 @@ impl<'a> Connection<'a> {
         Ok(Self { job, id, settings, owner, external, catalog, kept, table: None, next_store })
     }
 
+    /// The table as it is now, once that is this sink's, and the last request has been [reviewed](Self::review).
+    async fn load(&mut self) -> Result<Arc<Table>> {
+        loop {
+            let table = Arc::new(self.claim().await?);
+            if !self.review(&table).await? {
+                return Ok(table);
+            }
+        }
+    }
+
     /// The table as it is now, once that is this sink's.
-    async fn load(&mut self) -> Result<Table> {
+    async fn claim(&mut self) -> Result<Table> {
         let Settings { endpoint, table: name, table_uuid, id, predecessor, .. } = &*self.settings;
         let table = match Table::load(&self.catalog, name).await {
             // The token may have expired.
@@ -146,26 +159,32 @@ impl<'a> Connection<'a> {
         table.set_properties(&self.catalog, self.owner.properties()).await
     }
 
-    /// The latest position at which the relation is known to have had the table's rows.
+    /// The latest position at which the relation is known to have had the rows of the table's [`baseline`].
     fn position_of(&self, table: &Table) -> Option<Position> {
-        let current = table.current().filter(|it| it.summary.get(SINK_ID) == Some(&self.settings.id))?;
+        let current = baseline(table).filter(|it| it.summary.get(SINK_ID) == Some(&self.settings.id))?;
         let later = self.kept.unchanged.filter(|(snapshot, _)| *snapshot == current.snapshot_id);
         later.map(|(_, position)| position).or_else(|| current.summary.get(POSITION)?.parse().ok())
     }
 
-    /// Sends the unconfirmed commit, and returns the table with it.
-    async fn commit(&mut self) -> Result<Arc<Table>> {
-        let commit = self.kept.unconfirmed.as_ref().expect("a commit");
-        let table = Arc::new(commit.send(&self.catalog, &self.settings.table).await?);
+    /// Sends the unconfirmed commit, given the table as it is now, and tidies up after it.
+    async fn commit(&mut self, table: Arc<Table>) -> Result<()> {
+        let Some(commit) = self.kept.unconfirmed.clone().filter(|commit| commit.fits(&table)) else {
+            let message = format!("another writer has changed the table \"{}\" during a commit", table.name);
+            return Err(SqlState::CONFLICT.error(message));
+        };
+        let answer = self.send(commit.update(table)).await?;
         self.kept.unconfirmed = None;
-        if self.kept.swept != Some(table.expired_count()) {
-            let (external, swept) = (self.external.clone(), table.clone());
-            match blocking(move |_| sweep(external, &swept)).await {
-                Ok(()) => self.kept.swept = Some(table.expired_count()),
-                Err(error) => tracing::warn!(table = table.name, "a sink can't delete old files: {}", error.message),
-            }
+        self.tidy_up(&answer).await
+    }
+
+    /// Whether the unconfirmed commit can be sent again.
+    async fn can_resend(&self, table: &Arc<Table>) -> Result<bool> {
+        let Some(commit) = self.kept.unconfirmed.clone().filter(|commit| commit.fits(table)) else { return Ok(false) };
+        let (external, table) = (self.external.clone(), table.clone());
+        match blocking(move |_| commit.check_files(&*external, &table)).await {
+            Err(error) if needs_all_rows(&error) => Ok(false),
+            checked => checked.map(|()| true),
         }
-        Ok(table)
     }
 
     async fn note_unchanged(&mut self, snapshot_id: i64, position: Position) -> Result<()> {
@@ -186,9 +205,12 @@ impl Destination for Connection<'_> {
             sleep_until(began + self.settings.commit_interval).await;
         }
         self.kept.began = Some(Instant::now());
-        let table = self.load().await?;
-        self.kept.unconfirmed.take_if(|commit| !commit.fits(&table));
-        self.table = Some(if self.kept.unconfirmed.is_some() { self.commit().await? } else { Arc::new(table) });
+        let mut table = self.load().await?;
+        if self.can_resend(&table).await? {
+            self.commit(table).await?;
+            table = self.load().await?;
+        }
+        (self.kept.unconfirmed, self.table) = (None, Some(table));
         Ok(())
     }
 
@@ -201,9 +223,11 @@ impl Destination for Connection<'_> {
         let round = move |stopped| {
             Round::new(&settings, &table, &*snapshot, &sink, stopped)?.run(since, &external, &mut keys.lock())
         };
-        self.kept.unconfirmed = blocking(round).await?;
+        self.kept.unconfirmed = blocking(round).await?.map(Arc::new);
         if self.kept.unconfirmed.is_some() {
-            self.commit().await?;
+            // The round may have been long.
+            let table = self.load().await?;
+            self.commit(table).await?;
         } else if let Some(current) = current {
             self.note_unchanged(current, position).await?;
         }

@@ -3,12 +3,15 @@
 //! The changes since the table's snapshot are netted by whole rows. Rows that remain added are appended. For those that remain
 //! removed, the table's rows with their keys' hashes are looked up. The table has at least the removed rows, so if no more are found,
 //! it is just those. If more are, as when two rows have one key, they are read and compared whole. So the key decides only the cost.
+//!
+//! If the changes can't be applied, the round writes all rows. Where rows have only been added since the last snapshot of a sink, it
+//! still keeps those apart, so that incremental readers get them. It knows them from the changes, or else from that snapshot's files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{filter_record_batch, take_record_batch};
 use foldhash::HashSet;
 use futures::{TryStreamExt, stream};
 use seamline_core::catalog::Relation;
@@ -17,7 +20,7 @@ use seamline_core::expr::Selection;
 use seamline_core::source::Sink;
 use seamline_core::subscription::ChangeFeedEvent;
 use seamline_core::{Error, Position, RelationId, Result, SqlState};
-use seamline_lakehouse::iceberg::write::{Commit, Draft, KeyCache, Layout, Table, key_hashes};
+use seamline_lakehouse::iceberg::write::{Commit, Draft, KeyCache, Layout, Table, TableSnapshot, key_hashes, scan};
 use seamline_lakehouse::{BAD_FILE_FORMAT, Warehouse};
 use seamline_sql::Type;
 use tokio::runtime::Handle;
@@ -42,6 +45,20 @@ const NEEDS_ALL_ROWS: SqlState = SqlState::SNAPSHOT_TOO_OLD;
 struct Net(i64);
 
 impl Entry for Net {}
+
+/// What tells the rows that a snapshot has from those that have been added since.
+#[derive(Clone, Copy)]
+enum Witness {
+    /// The changes since this position, at which the relation had its rows.
+    Changes(Position),
+    /// Its own files.
+    Files,
+}
+
+/// The latest snapshot on a table's main branch that a sink has written.
+pub fn baseline(table: &Table) -> Option<&TableSnapshot> {
+    table.history().find(|it| it.summary.contains_key(SINK_ID))
+}
 
 /// It runs on a thread that may block.
 pub struct Round<'a> {
@@ -77,51 +94,112 @@ impl<'a> Round<'a> {
         Ok(Self { settings, table, snapshot, stopped, relation, columns, types, key, layout })
     }
 
-    /// None if the table needs no commit. It has the relation's rows as of `since`, if that is known.
+    /// None if the table needs no commit. Its [`baseline`] has the relation's rows as of `since`, if that is known.
     pub fn run(
         &self,
         since: Option<Position>,
         external: &Arc<dyn Warehouse>,
         cache: &mut KeyCache,
     ) -> Result<Option<Commit>> {
+        let is_by_a_sink = self.table.current().is_some_and(|it| it.summary.contains_key(SINK_ID));
         let mut reason = "the table's snapshot or schema is not the sink's own".to_owned();
-        if let Some(since) = since.filter(|_| self.layout.is_current(self.table)) {
+        if let Some(since) = since.filter(|_| is_by_a_sink && self.layout.is_current(self.table)) {
             let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
-            let has_changed = self.apply_changes(since, &mut draft);
+            // Also if nothing has changed, so that a lost file is noticed.
+            let has_changed = draft.inherit().and_then(|()| self.apply_changes(since, &mut draft));
             match has_changed.and_then(|has_changed| has_changed.then(|| self.finish(draft)).transpose()) {
                 Err(error) if needs_all_rows(&error) => reason = error.message,
                 commit => return commit,
             }
         }
-        let read = Read { relation: self.relation, selection: Selection::default(), columns: self.columns.clone() };
-        let mut batches = stream::select_all(self.wait(self.snapshot.read(read))?);
+        // A relation that can't be read yet fails here, unlogged.
+        drop(self.wait(self.snapshot.read(self.all_rows()))?);
         tracing::info!(table = self.table.name, "a sink writes all rows: {reason}");
-        *cache = KeyCache::default();
-        let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
-        if self.table.current().is_some_and(|it| it.summary.contains_key(SINK_ID)) {
-            draft.supersede().or_else(|error| if needs_all_rows(&error) { Ok(()) } else { Err(error) })?;
+        let mut write_all = |write: &dyn Fn(&mut Draft) -> Result<bool>, baseline| {
+            *cache = KeyCache::default();
+            let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
+            if is_by_a_sink {
+                draft.supersede().or_else(|error| if needs_all_rows(&error) { Ok(()) } else { Err(error) })?;
+            }
+            if let Some(baseline) = baseline {
+                draft.restore(baseline);
+            }
+            write(&mut draft)?.then(|| self.finish(draft)).transpose()
+        };
+        if let Some(baseline) = baseline(self.table) {
+            let files = self.layout.is_that_of(baseline).then_some(Witness::Files);
+            for witness in since.map(Witness::Changes).into_iter().chain(files) {
+                match write_all(&|draft| self.write_apart(baseline, witness, &**external, draft), Some(baseline)) {
+                    Err(error) if needs_all_rows(&error) => {}
+                    Ok(None) => break,
+                    commit => return commit,
+                }
+            }
         }
+        write_all(&|draft| self.each_row(|rows| draft.append(rows)).map(|()| true), None)
+    }
+
+    /// Writes all rows, those of the `baseline` apart from the others. Gives up, and returns false, if the relation has lost any of them.
+    fn write_apart(
+        &self,
+        baseline: &TableSnapshot,
+        witness: Witness,
+        external: &dyn Warehouse,
+        draft: &mut Draft,
+    ) -> Result<bool> {
+        let (mut ledger, lists_new_rows) = (Ledger::new(), matches!(witness, Witness::Changes(_)));
+        loop {
+            match witness {
+                Witness::Changes(since) => self.net_changes(since, &mut ledger)?,
+                Witness::Files => scan(external, baseline, &self.layout, |rows| {
+                    for hash in self.places(&rows)? {
+                        ledger.entry(hash, || Net(0)).into_iter().for_each(|net| net.0 += 1);
+                    }
+                    Ok(())
+                })?,
+            }
+            if ledger.entries.values().any(|net| net.0 < 0) {
+                return Ok(false);
+            }
+            self.each_row(|rows| {
+                let is_new = |hash: Hash| {
+                    let is_listed =
+                        ledger.entries.get_mut(&hash).filter(|net| net.0 > 0).map(|net| net.0 -= 1).is_some();
+                    ledger.covers(hash).then_some(is_listed == lists_new_rows)
+                };
+                let are_new = Vec::from_iter(self.places(rows)?.into_iter().map(is_new));
+                let those = |are| BooleanArray::from(Vec::from_iter(are_new.iter().map(|&it| it == Some(are))));
+                draft.carry_over(&filter_record_batch(rows, &those(false))?)?;
+                draft.append(&filter_record_batch(rows, &those(true))?)
+            })?;
+            if ledger.entries.values().any(|net| net.0 > 0) {
+                return Ok(false);
+            } else if !ledger.next_slice() {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn all_rows(&self) -> Read {
+        Read { relation: self.relation, selection: Selection::default(), columns: self.columns.clone() }
+    }
+
+    /// Visits all of the relation's rows.
+    fn each_row(&self, mut visit: impl FnMut(&RecordBatch) -> Result<()>) -> Result<()> {
+        let mut batches = stream::select_all(self.wait(self.snapshot.read(self.all_rows()))?);
         while let Some(rows) = self.wait(batches.try_next())? {
-            draft.append(&self.batch(rows.columns().iter())?)?;
+            visit(&self.batch(rows.columns().iter())?)?;
         }
-        self.finish(draft).map(Some)
+        Ok(())
     }
 
     /// Returns whether any row has changed.
     fn apply_changes(&self, since: Position, draft: &mut Draft) -> Result<bool> {
         let (mut ledger, mut has_changed) = (Ledger::new(), false);
         loop {
-            self.each_change(since, |_, hashes, weights| {
-                for (&hash, weight) in hashes.iter().zip(weights) {
-                    ledger.entry(hash, || Net(0)).into_iter().for_each(|net| net.0 += weight);
-                }
-                Ok(())
-            })?;
-            ledger.entries.retain(|_, net| net.0 != 0);
+            self.net_changes(since, &mut ledger)?;
             if !ledger.entries.is_empty() {
-                if !std::mem::replace(&mut has_changed, true) {
-                    draft.inherit()?;
-                }
+                has_changed = true;
                 self.delete_removed(&mut ledger, draft)?;
                 self.append_added(since, &mut ledger, draft)?;
             }
@@ -129,6 +207,18 @@ impl<'a> Round<'a> {
                 return Ok(has_changed);
             }
         }
+    }
+
+    /// Fills an empty ledger with the rows in its slice whose number has changed.
+    fn net_changes(&self, since: Position, ledger: &mut Ledger<Net>) -> Result<()> {
+        self.each_change(since, |_, hashes, weights| {
+            for (&hash, weight) in hashes.iter().zip(weights) {
+                ledger.entry(hash, || Net(0)).into_iter().for_each(|net| net.0 += weight);
+            }
+            Ok(())
+        })?;
+        ledger.entries.retain(|_, net| net.0 != 0);
+        Ok(())
     }
 
     /// Deletes each row of the ledger as many times as it was removed, and takes those out of the ledger.
@@ -205,8 +295,7 @@ impl<'a> Round<'a> {
             (EPOCH, position.epoch.to_string()),
             (POSITION, position.to_string()),
         ];
-        let expired = self.table.to_expire(self.settings.keep_snapshots, |it| it.summary.contains_key(SINK_ID));
-        draft.finish(BTreeMap::from(summary.map(|(name, value)| (name.into(), value))), &expired)
+        draft.finish(BTreeMap::from(summary.map(|(name, value)| (name.into(), value))))
     }
 
     fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
@@ -216,6 +305,6 @@ impl<'a> Round<'a> {
 }
 
 /// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged or missing.
-fn needs_all_rows(error: &Error) -> bool {
+pub fn needs_all_rows(error: &Error) -> bool {
     error.is_damage() || [NEEDS_ALL_ROWS, SqlState::MISSING, BAD_FILE_FORMAT].contains(&error.state)
 }

@@ -118,19 +118,28 @@ struct MappedField {
 /// By field id.
 type StoredNames = BTreeMap<i32, Vec<String>>;
 
+/// The text of a metadata file, which may be in gzip.
+pub(super) fn unzipped<'a>(url: &str, bytes: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+    if !bytes.starts_with(&GZIP_MAGIC) {
+        return Ok(bytes.into());
+    }
+    let (mut decoder, mut text) = (MultiGzDecoder::new(bytes), Vec::new());
+    while (&mut decoder).take(UNZIP_BYTES).read_to_end(&mut text).map_err(|error| damaged(url, error))? > 0 {
+        checkpoint(UNZIP_BYTES as usize);
+    }
+    Ok(text.into())
+}
+
 impl Metadata {
     /// From a file's contents, which may be in gzip.
     pub(super) fn parse(url: &str, bytes: &[u8]) -> Result<Self> {
-        let mut text = Vec::new();
-        if bytes.starts_with(&GZIP_MAGIC) {
-            let mut decoder = MultiGzDecoder::new(bytes);
-            while (&mut decoder).take(UNZIP_BYTES).read_to_end(&mut text).map_err(|error| damaged(url, error))? > 0 {
-                checkpoint(UNZIP_BYTES as usize);
-            }
-        }
-        let json = if text.is_empty() { bytes } else { &text };
+        let json = &*unzipped(url, bytes)?;
         let head = serde_json::from_slice(json).map_err(|error| damaged(url, error))?;
         Self::from_json(url, json, head, |json| serde_json::from_slice(json))
+    }
+
+    pub(super) fn property(&self, name: &str) -> Option<&str> {
+        self.properties.as_ref()?.get(name).map(String::as_str)
     }
 
     /// From some `json` with this `head`, in which `decode` finds it. A tree of all its values would take ten times its size.
@@ -202,7 +211,7 @@ impl Metadata {
     }
 
     fn stored_names(&self) -> Result<Option<StoredNames>> {
-        let Some(mapping) = self.properties.as_ref().and_then(|all| all.get(NAME_MAPPING)) else { return Ok(None) };
+        let Some(mapping) = self.property(NAME_MAPPING) else { return Ok(None) };
         let mut fields: Vec<MappedField> =
             serde_json::from_str(mapping).map_err(|error| damaged(&self.source, error))?;
         let mut names = StoredNames::new();

@@ -1,59 +1,62 @@
-//! The request that adds a snapshot to a table.
+//! The snapshots that a draft adds to a table, in one request.
+//!
+//! > If a commit only adds rows, an `append` snapshot has just those rows in its new files.
+//!
+//! Incremental readers take the new files of `append` snapshots, and pass over all others. So the files that such a commit rewrites
+//! are in a snapshot of their own, before that one.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use seamline_core::Result;
 use serde_json::{Value, json};
 
 use super::layout::Layout;
-use super::manifests::Entry;
-use super::table::Table;
-use crate::iceberg::catalog::Catalog;
+use super::manifests::{self, Entry, File};
+use super::names::{DATA, METADATA, check_stored, random_id};
+use super::table::{MAIN, OPERATION, Reference, Table, TableSnapshot};
+use super::update::{Effect, Update};
 use crate::iceberg::manifest::{ADDED, DELETED, EXISTING};
+use crate::storage::Storage;
 
-/// A snapshot whose files are stored, and that the catalog may not have yet.
+/// Snapshots whose files are stored, and that the catalog may not have yet.
 pub struct Commit {
-    request: Value,
     /// The [`state`] of the table that it was made for.
-    made_for: (i64, i64),
+    made_for: State,
+    /// What the table needs for their layout.
+    requirements: Vec<Value>,
+    updates: Vec<Value>,
+    /// Each is the parent of the next.
+    snapshots: Vec<TableSnapshot>,
+    /// The paths and sizes of their data and delete files, and of their manifests and lists.
+    files: Vec<(String, u64)>,
+    manifests: Vec<(String, u64)>,
 }
 
-/// What a [`Commit`] adds.
-pub struct NewSnapshot<'a> {
-    pub id: i64,
-    pub manifest_list: &'a str,
-    pub entries: &'a [Entry],
-    /// Whether it leaves out all files of its parent, although the entries may not name them.
-    pub replaces_all: bool,
+/// How a snapshot differs from its parent.
+pub struct Change {
+    pub operation: &'static str,
     pub summary: BTreeMap<String, String>,
+    pub removed: Vec<Entry>,
+    pub added: Vec<File>,
 }
 
 impl Commit {
-    pub(super) fn new(table: &Table, layout: &Layout, snapshot: NewSnapshot, expired: &[i64]) -> Self {
-        let NewSnapshot { id, manifest_list, entries, replaces_all, mut summary } = snapshot;
-        let only_appends = entries.iter().all(|it| it.status == EXISTING || it.status == ADDED && is_data(it));
-        let is_append = table.current().is_none() || only_appends && !replaces_all;
-        summary.insert("operation".into(), if is_append { "append" } else { "overwrite" }.into());
-        summary.extend(counts(entries).map(|(name, count)| (name.into(), count.to_string())));
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let mut snapshot = json!({
-            "snapshot-id": id,
-            "sequence-number": table.last_sequence_number + 1,
-            "timestamp-ms": now.max(table.last_updated_ms),
-            "manifest-list": manifest_list,
-            "schema-id": layout.id(),
-            "summary": summary,
-        });
-        let parent = table.current().map(|it| it.snapshot_id);
-        if let Some(parent) = parent {
-            snapshot["parent-snapshot-id"] = parent.into();
-        }
-        let mut requirements = vec![
-            json!({"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": parent}),
-            json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id}),
-        ];
+    /// One without snapshots.
+    pub(super) fn new(table: &Table, layout: &Layout) -> Self {
+        let mut requirements =
+            vec![json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id})];
         let mut updates = Vec::new();
+        // A catalog refuses a schema that lacks a column of the table's sort order.
+        let order = table.sort_orders.iter().find(|it| it["order-id"] == table.default_sort_order_id);
+        let mut sorted_by = order.and_then(|it| it["fields"].as_array()).into_iter().flatten();
+        if sorted_by.any(|it| !layout.has_field(&it["source-id"])) {
+            if !table.sort_orders.iter().any(|it| it["order-id"] == 0) {
+                updates.push(json!({"action": "add-sort-order", "sort-order": {"order-id": 0, "fields": []}}));
+            }
+            updates.push(json!({"action": "set-default-sort-order", "sort-order-id": 0}));
+        }
         if layout.is_new {
             let last = table.last_column_id;
             requirements.push(json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": last}));
@@ -65,27 +68,76 @@ impl Commit {
             let id = if layout.is_new { -1 } else { layout.id() };
             updates.push(json!({"action": "set-current-schema", "schema-id": id}));
         }
-        updates.push(json!({"action": "add-snapshot", "snapshot": snapshot}));
-        updates.push(json!({"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": id}));
-        // The protocol allows several ids in one update, but catalogs built on older releases of Iceberg's Java library refuse that.
-        updates.extend(expired.iter().map(|id| json!({"action": "remove-snapshots", "snapshot-ids": [id]})));
-        Self { request: table.request(requirements, updates), made_for: state(table) }
+        let (snapshots, files, manifests) = Default::default();
+        Self { made_for: state(table), requirements, updates, snapshots, files, manifests }
     }
 
-    /// Whether the table is still as it was when this was made. If not, this may have taken effect, and must be made anew.
+    /// Adds a snapshot with the `kept` files of its parent, to which it adds its new ones. Returns the manifests to store for it.
+    pub(super) fn push(
+        &mut self,
+        (table, layout): (&Table, &Layout),
+        kept: &mut Vec<Entry>,
+        Change { operation, mut summary, removed, added }: Change,
+    ) -> Result<Vec<(String, Bytes)>> {
+        let (snapshot_id, sequence) = (random_id(), table.last_sequence_number + 1 + self.snapshots.len() as i64);
+        let mut entries = std::mem::take(kept);
+        entries.extend(removed.into_iter().map(|entry| Entry { status: DELETED, snapshot_id, ..entry }));
+        self.files.extend(added.iter().map(|it| (it.path.clone(), it.bytes)));
+        entries.extend(added.into_iter().map(|file| Entry { file, status: ADDED, snapshot_id, sequence }));
+        summary.insert(OPERATION.into(), operation.into());
+        summary.extend(counts(&entries).map(|(name, count)| (name.into(), count.to_string())));
+        let mut snapshot = TableSnapshot {
+            snapshot_id,
+            parent_snapshot_id: self.snapshots.last().map(|it| it.snapshot_id).or(table.current_id()),
+            sequence_number: sequence,
+            timestamp_ms: 0,
+            schema_id: Some(layout.id()),
+            manifest_list: String::new(),
+            summary,
+        };
+        let manifests = manifests::encode(table, layout, &snapshot, &entries)?;
+        snapshot.manifest_list = manifests.last().expect("their list").0.clone();
+        self.snapshots.push(snapshot);
+        self.manifests.extend(manifests.iter().map(|(path, contents)| (path.clone(), contents.len() as u64)));
+        kept.extend(entries.into_iter().filter(|it| it.status != DELETED).map(|it| Entry { status: EXISTING, ..it }));
+        Ok(manifests)
+    }
+
+    /// Notes files that its snapshots inherit.
+    pub(super) fn relies_on(&mut self, kept: &[Entry]) {
+        self.files.extend(kept.iter().map(|it| (it.file.path.clone(), it.file.bytes)));
+    }
+
+    /// Whether the table can still take it. If not, this may have taken effect, and must be made anew.
     pub fn fits(&self, table: &Table) -> bool {
         self.made_for == state(table)
     }
 
-    /// Returns the table with the new snapshot. After an error, it may have that all the same.
-    pub async fn send(&self, catalog: &Catalog, name: &str) -> Result<Table> {
-        Table::parse(name, &catalog.update_table(name, &self.request).await?)
+    /// Fails if one of its files is gone, as when a clean-up has taken it for an orphan. It blocks.
+    pub fn check_files(&self, storage: &dyn Storage, table: &Table) -> Result<()> {
+        [(DATA, &self.files), (METADATA, &self.manifests)].into_iter().try_for_each(|(kind, files)| {
+            check_stored(storage, table, kind, files.iter().map(|(path, bytes)| (&**path, *bytes)))
+        })
+    }
+
+    /// The request for a table that it [fits](Self::fits).
+    pub fn update(&self, table: Arc<Table>) -> Update {
+        let (snapshot_id, mut updates) = (self.snapshots.last().expect("a snapshot").snapshot_id, self.updates.clone());
+        updates.extend(self.snapshots.iter().map(|it| table.addition_of(it)));
+        // To set a branch is to set its limits too.
+        let limits = table.reference(MAIN).map(|it| it.limits.clone()).unwrap_or_default();
+        updates.push(Reference { snapshot_id, r#type: "branch".into(), limits }.setting(MAIN));
+        Update::new(table, Effect::Adds(snapshot_id), self.requirements.clone(), updates)
     }
 }
 
-/// It changes with each commit, also with one that only tags a snapshot which was to expire.
-fn state(table: &Table) -> (i64, i64) {
-    (table.last_sequence_number, table.last_updated_ms)
+type State = (Option<i64>, [i64; 6]);
+
+/// All that a commit's files and updates depend on.
+fn state(table: &Table) -> State {
+    let Table { last_sequence_number: sequence, current_schema_id: schema, last_column_id: column, .. } = *table;
+    let (spec, order) = (table.default_spec_id, table.default_sort_order_id);
+    (table.current_id(), [sequence, schema, column, table.schemas.len() as i64, spec, order])
 }
 
 fn is_data(entry: &Entry) -> bool {

@@ -1,12 +1,11 @@
-//! The files of a table's next snapshot.
+//! The files of a table's next commit.
 //!
 //! > Each data file has at most one delete file, which has all its deleted rows and no other file's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use foldhash::HashSet;
 use roaring::RoaringBitmap;
@@ -14,21 +13,26 @@ use seamline_core::batches::bytes_of;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, memory};
 
-use super::commit::{Commit, NewSnapshot};
+use super::commit::{Change, Commit};
 use super::compaction::{FileSize, Fill};
 use super::files::{Encoder, SLICE_BYTES, decode, decode_deletes, encode_deletes};
 use super::keys::{KeyCache, key_hashes};
 use super::layout::Layout;
 use super::manifests::{self, Entry, File};
-use super::names::{DATA, new_path, random_id};
-use super::table::Table;
-use crate::iceberg::manifest::{ADDED, DELETED};
+use super::names::{DATA, check_stored, checksum_of};
+use super::rows::{read_rows, with_deletes};
+use super::table::{REPLACE, Table, TableSnapshot};
+use crate::BAD_FILE_FORMAT;
 use crate::storage::{BYTES_AT_ONCE, FILES_AT_ONCE, Warehouse, read_each, url_of};
 
 /// The bitmaps of deleted rows take at most a 64th of `--memory`.
 const BITMAPS_SHARE: usize = 64;
 
-/// A snapshot that is being written. Its calls block. Dropping it deletes its files, as far as it can.
+/// The two sets of a draft's new data files: with rows that the table has had before, and with all others.
+const OLD_ROWS: usize = 0;
+const NEW_ROWS: usize = 1;
+
+/// A commit that is being written. Its calls block. Dropping it deletes its files, as far as it can.
 pub struct Draft<'a> {
     warehouse: Arc<dyn Warehouse>,
     table: &'a Table,
@@ -41,9 +45,11 @@ pub struct Draft<'a> {
     inherited: Option<Vec<Inherited>>,
     /// All files of the current snapshot, if it replaces that.
     superseded: Vec<Entry>,
-    /// The data file that is being filled, with its keys' hashes.
-    open: Option<(Encoder, Vec<u64>)>,
-    added: Vec<File>,
+    /// The snapshot whose rows are the old ones, unless the draft doesn't tell old rows from new ones.
+    baseline: Option<&'a TableSnapshot>,
+    /// For each set, the data file that is being filled, with its keys' hashes.
+    open: [Option<(Encoder, Vec<u64>)>; 2],
+    added: [Vec<File>; 2],
     /// The files that have yet to be stored, by URL.
     queued: Vec<(String, Bytes)>,
     /// The URLs of all files that it may have stored.
@@ -62,6 +68,11 @@ impl Inherited {
         self.deletes.as_ref().map_or(0, |it| it.file.rows)
     }
 
+    /// All its deleted rows, if this draft has deleted any.
+    fn new_deletes(&self) -> Option<&RoaringBitmap> {
+        self.deleted.as_ref().filter(|it| it.len() > self.deleted_before())
+    }
+
     fn fill(&self) -> Fill {
         let deleted = self.deleted.as_ref().map_or(self.deleted_before(), RoaringBitmap::len);
         Fill { bytes: self.data.file.bytes, rows: self.data.file.rows, deleted }
@@ -77,22 +88,44 @@ impl<'a> Draft<'a> {
         key: &'a [usize],
         cache: &'a mut KeyCache,
     ) -> Self {
-        let (size, (inherited, superseded, open, added, queued, stored)) =
+        let (size, (inherited, superseded, baseline, open, added, queued, stored)) =
             (FileSize::of_this_worker(), Default::default());
-        Self { warehouse, table, layout, key, cache, size, inherited, superseded, open, added, queued, stored }
+        Self {
+            warehouse,
+            table,
+            layout,
+            key,
+            cache,
+            size,
+            inherited,
+            superseded,
+            baseline,
+            open,
+            added,
+            queued,
+            stored,
+        }
     }
 
     /// Gives a new draft the rows of the current snapshot, which a draft of the same layout must have written.
+    /// Fails if one of its files is missing, or can't be verified.
     pub fn inherit(&mut self) -> Result<()> {
-        let (data, deletes): (Vec<_>, Vec<_>) =
-            self.current_entries()?.into_iter().partition(|it| it.file.deletes_of.is_none());
-        let paths = HashSet::from_iter(data.iter().map(|it| &*it.file.path));
+        self.baseline = self.table.current();
+        if self.baseline.is_some_and(|it| checksum_of(&it.manifest_list).is_none()) {
+            return Err(BAD_FILE_FORMAT.error("its files are of an earlier release, and have no checksums"));
+        }
+        let entries = self.current_entries()?;
+        check_stored(&*self.warehouse, self.table, DATA, entries.iter().map(|it| (&*it.file.path, it.file.bytes)))?;
+        let paths = HashSet::from_iter(entries.iter().map(|it| &*it.file.path));
         self.cache.retain(|path| paths.contains(path));
-        let mut deletes =
-            BTreeMap::from_iter(deletes.into_iter().filter_map(|it| Some((it.file.deletes_of.clone()?, it))));
-        let inherited = |data: Entry| Inherited { deletes: deletes.remove(&data.file.path), data, deleted: None };
-        self.inherited = Some(data.into_iter().map(inherited).collect());
+        let inherited = |(data, deletes)| Inherited { data, deletes, deleted: None };
+        self.inherited = Some(with_deletes(entries).map(inherited).collect());
         Ok(())
+    }
+
+    /// Promises that a new draft will [carry over](Self::carry_over) exactly the rows of this snapshot in the table's history.
+    pub fn restore(&mut self, baseline: &'a TableSnapshot) {
+        self.baseline = Some(baseline);
     }
 
     /// Has a new draft name the files of the current snapshot as deleted, for readers of its changes. A draft must have written them.
@@ -148,56 +181,84 @@ impl<'a> Draft<'a> {
 
     /// Adds the rows of a [batch](Layout::batch).
     pub fn append(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.write(NEW_ROWS, rows)
+    }
+
+    /// Adds rows of the snapshot that it [restores](Self::restore).
+    pub fn carry_over(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.write(OLD_ROWS, rows)
+    }
+
+    fn write(&mut self, set: usize, rows: &RecordBatch) -> Result<()> {
         let count = rows.num_rows();
         let step = (count * SLICE_BYTES / bytes_of(rows).max(1)).max(1);
         for start in (0..count).step_by(step) {
             checkpoint(SLICE_BYTES);
             let slice = rows.slice(start, step.min(count - start));
-            let (encoder, hashes) = match &mut self.open {
+            let (encoder, hashes) = match &mut self.open[set] {
                 Some(open) => open,
                 none => none.insert((Encoder::new(self.layout.arrow.clone(), self.size)?, Vec::new())),
             };
             hashes.extend(key_hashes(slice.project(self.key)?.columns())?);
             if encoder.write(&slice)? {
-                self.close_data_file()?;
+                self.close_data_file(set)?;
             }
         }
         Ok(())
     }
 
-    /// Compacts the table, stores all files, and returns the commit that adds them with a `summary`, and removes the `expired` snapshots.
-    pub fn finish(mut self, summary: BTreeMap<String, String>, expired: &[i64]) -> Result<Commit> {
-        let (id, replaces_all, mut entries) = (random_id(), self.inherited.is_none(), Vec::new());
-        let removed = |entry: Entry| Entry { status: DELETED, snapshot_id: id, ..entry };
-        entries.extend(self.superseded.drain(..).map(removed));
-        let files = self.inherited.take().unwrap_or_default();
+    /// Compacts the table, stores all files, and returns the commit that adds them.
+    ///
+    /// The last snapshot gets the `summary`. One that has only the old rows gets the baseline's values for the same keys.
+    pub fn finish(mut self, summary: BTreeMap<String, String>) -> Result<Commit> {
+        let (replaces_all, files) = (self.inherited.is_none(), self.inherited.take().unwrap_or_default());
+        let baseline = self.baseline.filter(|_| files.iter().all(|it| it.new_deletes().is_none()));
+        let (mut kept, mut removed) = (Vec::new(), std::mem::take(&mut self.superseded));
         let rewritten = self.size.choose(&Vec::from_iter(files.iter().map(Inherited::fill)));
         for (mut file, is_rewritten) in files.into_iter().zip(rewritten) {
             if is_rewritten {
-                self.copy_live_rows(&mut file)?;
-                entries.extend([file.data].into_iter().chain(file.deletes).map(removed));
+                self.copy_live_rows(&mut file, if baseline.is_some() { OLD_ROWS } else { NEW_ROWS })?;
+                removed.extend([file.data].into_iter().chain(file.deletes));
                 continue;
             }
-            if let Some(deleted) = file.deleted.as_ref().filter(|it| it.len() > file.deleted_before()) {
-                self.add(encode_deletes(new_path(self.table, DATA), &file.data.file.path, deleted, self.size)?)?;
-                file.deletes = file.deletes.map(removed);
+            if let Some(deleted) = file.new_deletes() {
+                self.add(NEW_ROWS, encode_deletes(self.table, &file.data.file.path, deleted, self.size)?)?;
+                removed.extend(file.deletes.take());
             }
-            entries.extend([file.data].into_iter().chain(file.deletes));
+            kept.extend([file.data].into_iter().chain(file.deletes));
         }
-        self.close_data_file()?;
-        let sequence = self.table.last_sequence_number + 1;
-        entries.extend(self.added.drain(..).map(|file| Entry { file, status: ADDED, snapshot_id: id, sequence }));
-        let live = HashSet::from_iter(entries.iter().filter(|it| it.status != DELETED).map(|it| &*it.file.path));
+        [OLD_ROWS, NEW_ROWS].into_iter().try_for_each(|set| self.close_data_file(set))?;
+
+        let ([old, new], mut changes) = (std::mem::take(&mut self.added), Vec::new());
+        if let Some(baseline) = baseline.filter(|_| replaces_all || !removed.is_empty()) {
+            let mut later = self.table.history().take_while(|it| it.snapshot_id != baseline.snapshot_id);
+            let has_same_rows = self.layout.is_that_of(baseline) && later.all(TableSnapshot::is_compaction);
+            let mut earlier = baseline.summary.clone();
+            earlier.retain(|key, _| summary.contains_key(key));
+            changes.push(Change {
+                operation: if has_same_rows { REPLACE } else { "overwrite" },
+                summary: if new.is_empty() { summary.clone() } else { earlier },
+                removed: std::mem::take(&mut removed),
+                added: old,
+            });
+        }
+        if changes.is_empty() || !new.is_empty() {
+            let operation = if baseline.is_some() || self.table.current().is_none() { "append" } else { "overwrite" };
+            changes.push(Change { operation, summary, removed, added: new });
+        }
+
+        let mut commit = Commit::new(self.table, self.layout);
+        commit.relies_on(&kept);
+        for change in changes {
+            for (path, contents) in commit.push((self.table, self.layout), &mut kept, change)? {
+                self.queue(&path, contents)?;
+            }
+        }
+        let live = HashSet::from_iter(kept.iter().map(|it| &*it.file.path));
         self.cache.retain(|path| live.contains(path));
-        let mut manifest_list = String::new();
-        for (path, contents) in manifests::encode(self.table, self.layout, id, &entries)? {
-            self.queue(&path, contents)?;
-            manifest_list = path;
-        }
         self.store_queued()?;
         self.stored.clear();
-        let snapshot = NewSnapshot { id, manifest_list: &manifest_list, entries: &entries, replaces_all, summary };
-        Ok(Commit::new(self.table, self.layout, snapshot, expired))
+        Ok(commit)
     }
 
     fn current_entries(&self) -> Result<Vec<Entry>> {
@@ -229,13 +290,19 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn copy_live_rows(&mut self, file: &mut Inherited) -> Result<()> {
+    fn copy_live_rows(&mut self, file: &mut Inherited, set: usize) -> Result<()> {
         if file.fill().deleted == file.data.file.rows {
             return Ok(());
         }
         self.load_deleted([&mut *file].into_iter())?;
         let (deleted, file) = (file.deleted.take().expect("just loaded"), &file.data.file);
-        read_rows(&*self.warehouse.clone(), file, self.layout, |row| !deleted.contains(row), |rows| self.append(&rows))
+        read_rows(
+            &*self.warehouse.clone(),
+            file,
+            self.layout,
+            |row| !deleted.contains(row),
+            |rows| self.write(set, &rows),
+        )
     }
 
     /// Those of a file's rows at the positions `among` that `choose` wants.
@@ -254,16 +321,16 @@ impl<'a> Draft<'a> {
         Ok(chosen)
     }
 
-    fn close_data_file(&mut self) -> Result<()> {
-        let Some((encoder, hashes)) = self.open.take() else { return Ok(()) };
-        let encoded = encoder.finish(new_path(self.table, DATA))?;
+    fn close_data_file(&mut self, set: usize) -> Result<()> {
+        let Some((encoder, hashes)) = self.open[set].take() else { return Ok(()) };
+        let encoded = encoder.finish(self.table)?;
         self.cache.offer(&encoded.0.path, hashes.into());
-        self.add(encoded)
+        self.add(set, encoded)
     }
 
-    fn add(&mut self, (file, contents): (File, Bytes)) -> Result<()> {
+    fn add(&mut self, set: usize, (file, contents): (File, Bytes)) -> Result<()> {
         self.queue(&file.path, contents)?;
-        self.added.push(file);
+        self.added[set].push(file);
         Ok(())
     }
 
@@ -280,25 +347,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// Visits a data file's rows at the wanted positions, in order, as [batches](Layout::batch).
-fn read_rows(
-    warehouse: &dyn Warehouse,
-    file: &File,
-    layout: &Layout,
-    is_wanted: impl Fn(u32) -> bool,
-    mut visit: impl FnMut(RecordBatch) -> Result<()>,
-) -> Result<()> {
-    let (contents, schema, mut next) = (warehouse.read(&url_of(&file.path)?)?, &layout.arrow, 0);
-    decode(file, contents, schema, 0..schema.fields().len(), |batch| {
-        checkpoint(SLICE_BYTES);
-        let rows = next..next + batch.num_rows() as u32;
-        next = rows.end;
-        let wanted = BooleanArray::from(Vec::from_iter(rows.map(&is_wanted)));
-        visit(RecordBatch::try_new(schema.clone(), filter_record_batch(&batch, &wanted)?.columns().into())?)
-    })
-}
-
-/// What this leaves, a sweep deletes after the next commit.
+/// What this leaves is garbage after the next commit.
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
         let _ = self.warehouse.delete_all(&self.stored);

@@ -20,6 +20,8 @@ use seamline_core::{Error, Result, SqlState};
 use super::compaction::FileSize;
 use super::layout::with_id;
 use super::manifests::{Bounds, File};
+use super::names::{DATA, new_path, verify};
+use super::table::Table;
 use crate::damaged;
 use crate::iceberg::manifest::FILE_PATH_ID;
 
@@ -67,12 +69,13 @@ impl Encoder {
         Ok(self.writer.bytes_written() as u64 >= self.size.bytes || self.rows >= self.size.rows)
     }
 
-    pub fn finish(mut self, path: String) -> Result<(File, Bytes)> {
+    pub fn finish(mut self, table: &Table) -> Result<(File, Bytes)> {
         self.writer.flush().map_err(failed)?;
         let bounds = bounds(&self.schema, self.writer.flushed_row_groups());
         let batch_rows = KeyValue::new(BATCH_ROWS_KEY.into(), self.batch_rows.to_string());
         self.writer.append_key_value_metadata(batch_rows);
         let bytes = Bytes::from(self.writer.into_inner().map_err(failed)?);
+        let path = new_path(table, DATA, &bytes);
         Ok((File { path, bytes: bytes.len() as u64, rows: self.rows, bounds, deletes_of: None }, bytes))
     }
 }
@@ -85,6 +88,7 @@ pub fn decode(
     columns: impl IntoIterator<Item = usize>,
     mut visit: impl FnMut(RecordBatch) -> Result<()>,
 ) -> Result<()> {
+    verify(&file.path, &contents)?;
     let options = ArrowReaderOptions::new().with_schema(schema.clone());
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(contents, options);
     let builder = builder.map_err(|error| damaged(&file.path, error))?;
@@ -101,8 +105,8 @@ pub fn decode(
         .try_for_each(|batch| visit(batch.map_err(|error| damaged(&file.path, error))?))
 }
 
-/// A file at `path` that deletes the rows at these `positions` of a data file.
-pub fn encode_deletes(path: String, of: &str, positions: &RoaringBitmap, size: FileSize) -> Result<(File, Bytes)> {
+/// A file that deletes the rows at these `positions` of a data file.
+pub fn encode_deletes(table: &Table, of: &str, positions: &RoaringBitmap, size: FileSize) -> Result<(File, Bytes)> {
     let (schema, mut positions) = (schema_of_deletes(), positions.iter().map(i64::from).peekable());
     // No position repeats.
     let properties = WriterProperties::builder().set_column_dictionary_enabled("pos".into(), false);
@@ -112,7 +116,7 @@ pub fn encode_deletes(path: String, of: &str, positions: &RoaringBitmap, size: F
         let paths = StringArray::from_iter_values(std::iter::repeat_n(of, positions.len()));
         encoder.write(&RecordBatch::try_new(schema.clone(), vec![Arc::new(paths), Arc::new(positions)])?)?;
     }
-    let (file, contents) = encoder.finish(path)?;
+    let (file, contents) = encoder.finish(table)?;
     // Older readers find its data file by these bounds.
     let bounds = [(); 2].map(|()| vec![(FILE_PATH_ID as i32, of.as_bytes().to_vec())]);
     Ok((File { bounds, deletes_of: Some(of.into()), ..file }, contents))

@@ -9,7 +9,7 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use seamline_core::Result;
 use serde_json::{Value, json};
 
-use super::table::Table;
+use super::table::{Table, TableSnapshot};
 use crate::unsupported;
 
 /// A schema, in Iceberg's terms and in Arrow's. All its columns are optional.
@@ -71,7 +71,17 @@ impl Layout {
 
     /// Whether it is the table's current schema, and its current snapshot was written in it.
     pub fn is_current(&self, table: &Table) -> bool {
-        self.id() == table.current_schema_id && table.current().is_some_and(|it| it.schema_id == Some(self.id()))
+        self.id() == table.current_schema_id && table.current().is_some_and(|it| self.is_that_of(it))
+    }
+
+    /// Whether a snapshot was written in it.
+    pub fn is_that_of(&self, snapshot: &TableSnapshot) -> bool {
+        snapshot.schema_id == Some(self.id())
+    }
+
+    /// Whether one of its columns has this field id.
+    pub(super) fn has_field(&self, id: &Value) -> bool {
+        fields_of(&self.schema).any(|it| it["id"] == *id)
     }
 
     /// Rows as a data file has them.

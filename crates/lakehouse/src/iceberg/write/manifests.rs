@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_core::{Result, SqlState};
 
 use super::layout::Layout;
-use super::names::{METADATA, new_path, random_id};
+use super::names::{METADATA, new_path, random_id, verify};
 use super::table::{FORMAT_VERSION, Table, TableSnapshot};
 use crate::damaged;
 use crate::iceberg::manifest::{ADDED, DELETED, EXISTING, Manifest, Record, open};
@@ -46,8 +46,9 @@ pub struct Entry {
 /// The live files of a snapshot that [`encode`] has written, as its successor inherits them.
 pub fn read(storage: &dyn Storage, snapshot: &TableSnapshot) -> Result<Vec<Entry>> {
     let (list, mut entries) = (url_of(&snapshot.manifest_list)?, Vec::new());
-    for Manifest { url, .. } in &Manifest::list(&list, &storage.read(&list)?)? {
-        for value in open(url, &storage.read(url)?)? {
+    let read = |url: &str| storage.read(url).and_then(|contents| verify(url, &contents).map(|()| contents));
+    for Manifest { url, .. } in &Manifest::list(&list, &read(&list)?)? {
+        for value in open(url, &read(url)?)? {
             let entry = Record { url, value: &value.map_err(|error| damaged(url, error))? };
             let file = Record { url, value: entry.required(Record::get, "data_file")? };
             let bound = |value| {
@@ -75,9 +76,22 @@ pub fn read(storage: &dyn Storage, snapshot: &TableSnapshot) -> Result<Vec<Entry
     Ok(entries)
 }
 
-/// The paths and contents of the manifests of a table's next snapshot. The last is their list.
-pub fn encode(table: &Table, layout: &Layout, snapshot_id: i64, entries: &[Entry]) -> Result<Vec<(String, Bytes)>> {
-    let (sequence, mut files, mut listed) = (table.last_sequence_number + 1, Vec::new(), Vec::new());
+/// The paths of the live files in any writer's manifest.
+pub fn paths(url: &str, contents: &[u8]) -> Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for value in open(url, contents)? {
+        let entry = Record { url, value: &value.map_err(|error| damaged(url, error))? };
+        if entry.required(Record::integer, "status")? != DELETED {
+            let file = Record { url, value: entry.required(Record::get, "data_file")? };
+            paths.push(file.required(Record::text, "file_path")?.into());
+        }
+    }
+    Ok(paths)
+}
+
+/// The paths and contents of the manifests of a snapshot of the table's next commit. The last is their list.
+pub fn encode(table: &Table, layout: &Layout, of: &TableSnapshot, entries: &[Entry]) -> Result<Vec<(String, Bytes)>> {
+    let (snapshot_id, sequence, mut files, mut listed) = (of.snapshot_id, of.sequence_number, Vec::new(), Vec::new());
     let version = ("format-version", FORMAT_VERSION.to_string());
     for (content, has_deletes) in [("data", false), ("deletes", true)] {
         let own = Vec::from_iter(entries.iter().filter(|it| it.file.deletes_of.is_some() == has_deletes));
@@ -92,7 +106,8 @@ pub fn encode(table: &Table, layout: &Layout, snapshot_id: i64, entries: &[Entry
             ("content", content.into()),
             version.clone(),
         ];
-        let (path, bytes) = (new_path(table, METADATA), avro(ENTRY_SCHEMA, &header, own.iter().map(|it| record(it)))?);
+        let bytes = avro(ENTRY_SCHEMA, &header, own.iter().map(|it| record(it)))?;
+        let path = new_path(table, METADATA, &bytes);
         let with = |status| own.iter().filter(move |it| it.status == status);
         let count = |status| Value::Int(with(status).count() as i32);
         let rows = |status| Value::Long(with(status).map(|it| it.file.rows as i64).sum());
@@ -116,11 +131,12 @@ pub fn encode(table: &Table, layout: &Layout, snapshot_id: i64, entries: &[Entry
     }
     let header = [
         ("snapshot-id", snapshot_id.to_string()),
-        ("parent-snapshot-id", table.current().map_or("null".into(), |it| it.snapshot_id.to_string())),
+        ("parent-snapshot-id", of.parent_snapshot_id.map_or("null".into(), |id| id.to_string())),
         ("sequence-number", sequence.to_string()),
         version,
     ];
-    files.push((new_path(table, METADATA), avro(LIST_SCHEMA, &header, listed.into_iter())?));
+    let list = avro(LIST_SCHEMA, &header, listed.into_iter())?;
+    files.push((new_path(table, METADATA, &list), list));
     Ok(files)
 }
 

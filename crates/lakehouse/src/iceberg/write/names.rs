@@ -1,11 +1,19 @@
-//! The names of written files, such as `seamline-<table's UUID>-17-<random>.parquet`.
+//! The names of written files, such as `seamline-<table's UUID>-17-<random>-<CRC-32>.parquet`.
 //!
-//! A name says which table's commit it was written for, by its sequence number. That is all that a [sweep](super::sweep) needs to know
-//! of a file, whoever has written it, and whatever has become of that writer.
+//! A name says which table's commit it was written for, by its sequence number. That is all that a search for
+//! [garbage](super::garbage) needs to know of a file, whoever has written it, and whatever has become of that writer.
+//!
+//! It also has the checksum of the file's contents, for which Iceberg has no field. The catalog names a manifest list, that names the
+//! manifests, and those the other files, so each byte of a snapshot can be verified.
 
 use std::hash::{BuildHasher, RandomState};
 
+use foldhash::HashMap;
+use seamline_core::{Result, SqlState};
+
 use super::table::Table;
+use crate::damaged;
+use crate::storage::{Storage, url_of};
 
 pub const DATA: &str = "data";
 pub const METADATA: &str = "metadata";
@@ -16,15 +24,50 @@ pub fn folder(table: &Table, kind: &str) -> String {
 }
 
 /// For a file of a table's next commit.
-pub fn new_path(table: &Table, kind: &str) -> String {
+pub fn new_path(table: &Table, kind: &str, contents: &[u8]) -> String {
     let (sequence, extension) = (table.last_sequence_number + 1, if kind == DATA { "parquet" } else { "avro" });
-    format!("{}/seamline-{}-{sequence}-{:016x}.{extension}", folder(table, kind), table.table_uuid, random_id())
+    let (uuid, checksum) = (&table.table_uuid, crc32fast::hash(contents));
+    format!("{}/seamline-{uuid}-{sequence}-{:016x}-{checksum:08x}.{extension}", folder(table, kind), random_id())
+}
+
+/// Files are compared by this, as others may spell a folder differently.
+pub fn name_of(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or_default()
 }
 
 /// The sequence number in a file's name, if it was written for this table.
 pub fn sequence_of(table: &Table, name: &str) -> Option<i64> {
     let rest = name.strip_prefix("seamline-")?.strip_prefix(&table.table_uuid)?.strip_prefix('-')?;
     rest.split_once('-')?.0.parse().ok()
+}
+
+/// None for another program's file, and for one that Seamline 0.33 has written, whose name ends with the random part.
+pub fn checksum_of(path: &str) -> Option<u32> {
+    let (_, last) = name_of(path).strip_prefix("seamline-")?.rsplit_once('.')?.0.rsplit_once('-')?;
+    u32::from_str_radix(last, 16).ok().filter(|_| last.len() == 8)
+}
+
+/// Fails if a file's name has the checksum of other contents.
+pub fn verify(path: &str, contents: &[u8]) -> Result<()> {
+    match checksum_of(path) {
+        Some(checksum) if checksum != crc32fast::hash(contents) => Err(damaged(path, "its checksum is wrong")),
+        _ => Ok(()),
+    }
+}
+
+/// Fails unless one of a table's folders has these files, given by their paths and sizes.
+pub fn check_stored<'a>(
+    storage: &dyn Storage,
+    table: &Table,
+    kind: &str,
+    files: impl IntoIterator<Item = (&'a str, u64)>,
+) -> Result<()> {
+    let stored = HashMap::from_iter(storage.list(&url_of(&folder(table, kind))?)?);
+    files.into_iter().try_for_each(|(path, bytes)| match stored.get(name_of(path)) {
+        None => Err(SqlState::MISSING.error(format!("\"{path}\" does not exist"))),
+        Some(&size) if size != bytes => Err(damaged(path, "it has another size than was written")),
+        Some(_) => Ok(()),
+    })
 }
 
 /// It isn't negative.

@@ -1,15 +1,24 @@
 //! A table's metadata, as far as a writer needs it.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
-use seamline_core::Result;
-use serde::Deserialize;
+use foldhash::HashMap;
+use seamline_core::{Result, SqlState};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::iceberg::catalog::Catalog;
-use crate::storage::{Warehouse, url_of};
+use crate::iceberg::metadata::unzipped;
+use crate::storage::{Storage, Warehouse, url_of};
 use crate::{damaged, unsupported};
 
+pub const MAIN: &str = "main";
+/// With this prefix, a branch's limits are the table's properties, for the branches that have none.
+pub const LIMITS_PREFIX: &str = "history.expire.";
+/// The key of a snapshot's summary that says what it does, and the value for one that has its parent's rows in other files.
+pub const OPERATION: &str = "operation";
+pub const REPLACE: &str = "replace";
 pub const FORMAT_VERSION: u64 = 2;
 /// The property that has a metadata file deleted once it has left the table's log of them.
 pub const DELETES_METADATA: &str = "write.metadata.delete-after-commit.enabled";
@@ -23,6 +32,9 @@ pub struct Table {
     /// Such as `shop.orders`.
     #[serde(skip)]
     pub name: String,
+    /// The file that has this state, if the catalog has named it.
+    #[serde(skip)]
+    pub(super) metadata_location: Option<String>,
     /// Tells it from another table that has had its name.
     #[serde(default)]
     pub table_uuid: String,
@@ -30,7 +42,7 @@ pub struct Table {
     pub(super) location: String,
     #[serde(default)]
     pub(super) last_sequence_number: i64,
-    pub(super) last_updated_ms: i64,
+    last_updated_ms: i64,
     pub(super) last_column_id: i64,
     #[serde(default)]
     pub(super) schemas: Vec<Value>,
@@ -40,21 +52,33 @@ pub struct Table {
     partition_specs: Vec<Value>,
     #[serde(default)]
     pub(super) default_spec_id: i64,
+    #[serde(default)]
+    pub(super) sort_orders: Vec<Value>,
+    #[serde(default)]
+    pub(super) default_sort_order_id: i64,
     properties: Option<BTreeMap<String, String>>,
     current_snapshot_id: Option<i64>,
     snapshots: Option<Vec<TableSnapshot>>,
-    refs: Option<BTreeMap<String, Value>>,
+    refs: Option<BTreeMap<String, Reference>>,
+    snapshot_log: Option<Vec<Value>>,
     pub(super) metadata_log: Option<Vec<Value>>,
+    /// The places of its snapshots, by id.
+    #[serde(skip)]
+    places: HashMap<i64, usize>,
 }
 
 /// One of a [`Table`]'s snapshots.
-#[derive(Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct TableSnapshot {
     /// Its id.
     pub snapshot_id: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) parent_snapshot_id: Option<i64>,
     #[serde(default)]
     pub(super) sequence_number: i64,
+    pub(super) timestamp_ms: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) schema_id: Option<i64>,
     #[serde(default)]
     pub(super) manifest_list: String,
@@ -63,9 +87,42 @@ pub struct TableSnapshot {
     pub summary: BTreeMap<String, String>,
 }
 
+impl TableSnapshot {
+    /// Whether it has its parent's rows in other files.
+    pub(super) fn is_compaction(&self) -> bool {
+        self.summary.get(OPERATION).is_some_and(|it| it == REPLACE)
+    }
+}
+
+/// A branch or a tag.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Reference {
+    pub snapshot_id: i64,
+    pub r#type: String,
+    /// For how long it and its snapshots are kept.
+    #[serde(flatten)]
+    pub limits: BTreeMap<String, Value>,
+}
+
+impl Reference {
+    /// The update that gives it this name.
+    pub fn setting(&self, name: &str) -> Value {
+        let mut update = json!(self);
+        (update["action"], update["ref-name"]) = ("set-snapshot-ref".into(), name.into());
+        update
+    }
+}
+
 #[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
 struct Answer {
     metadata: Table,
+    metadata_location: Option<String>,
+}
+
+pub fn now_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
 }
 
 impl Table {
@@ -94,12 +151,42 @@ impl Table {
     pub async fn set_properties(&self, catalog: &Catalog, mut properties: BTreeMap<&str, &str>) -> Result<Self> {
         properties.extend(UPKEEP.into_iter().filter(|(name, _)| self.property(name).is_none()));
         let request = self.request(Vec::new(), vec![json!({"action": "set-properties", "updates": properties})]);
-        Self::parse(&self.name, &catalog.update_table(&self.name, &request).await?)
+        self.update(catalog, &request).await
     }
 
-    pub(super) fn parse(name: &str, answer: &[u8]) -> Result<Self> {
-        let Answer { metadata } = serde_json::from_slice(answer).map_err(|error| damaged(name, error))?;
-        Ok(Self { name: name.into(), ..metadata })
+    /// Sends a `CommitTableRequest`, and returns it as the catalog describes it afterwards.
+    pub async fn update(&self, catalog: &Catalog, request: &Value) -> Result<Self> {
+        Self::parse(&self.name, &catalog.update_table(&self.name, request).await?)
+    }
+
+    fn parse(name: &str, answer: &[u8]) -> Result<Self> {
+        let Answer { metadata, metadata_location } =
+            serde_json::from_slice(answer).map_err(|error| damaged(name, error))?;
+        Ok(Self { name: name.into(), metadata_location, ..metadata }.indexed())
+    }
+
+    /// The state in a metadata file, without a name. It blocks.
+    pub(super) fn read(storage: &dyn Storage, path: &str) -> Result<Self> {
+        let contents = storage.read(&url_of(path)?)?;
+        serde_json::from_slice(&unzipped(path, &contents)?).map(Self::indexed).map_err(|error| damaged(path, error))
+    }
+
+    fn indexed(mut self) -> Self {
+        self.places = self.snapshots().map(|it| it.snapshot_id).zip(0..).collect();
+        self.refs.iter_mut().flatten().for_each(|(_, it)| it.limits.retain(|_, limit| !limit.is_null()));
+        self
+    }
+
+    /// The requirement that a branch or a tag is where it is now, or doesn't exist.
+    pub(super) fn requirement_of(&self, name: &str) -> Value {
+        let id = if name == MAIN { self.current_id() } else { self.reference(name).map(|it| it.snapshot_id) };
+        json!({"type": "assert-ref-snapshot-id", "ref": name, "snapshot-id": id})
+    }
+
+    /// The update that adds a snapshot, with the present time.
+    pub(super) fn addition_of(&self, snapshot: &TableSnapshot) -> Value {
+        let timestamp_ms = now_ms().max(self.last_updated_ms);
+        json!({"action": "add-snapshot", "snapshot": TableSnapshot { timestamp_ms, ..snapshot.clone() }})
     }
 
     /// A `CommitTableRequest` that no other table of its name takes.
@@ -119,8 +206,38 @@ impl Table {
             return Err(unsupported("writing a partitioned Iceberg table"));
         } else if self.property("encryption.key-id").is_some() {
             return Err(unsupported("an encrypted Iceberg table"));
+        } else if self.current_id().is_some() && self.current().is_none() {
+            return Err(self.incomplete("lacks its current snapshot"));
         }
         warehouse.check(&url_of(&self.location)?)
+    }
+
+    /// Fails unless it has all of the table's snapshots and refs, which the protocol lets a catalog leave out. It blocks.
+    ///
+    /// Its metadata file is the proof. If that is out of reach, it must at least have each snapshot that it mentions.
+    pub fn check_complete(&self, storage: &dyn Storage) -> Result<()> {
+        let is_complete = match self.metadata_location.as_ref().map(|path| Self::read(storage, path)) {
+            Some(Ok(stored)) => {
+                let keeps_files = |name: &str| name == "gc.enabled" || name.starts_with(LIMITS_PREFIX);
+                let mut properties = stored.properties.iter().flatten().filter(|(name, _)| keeps_files(name));
+                (&stored.table_uuid, stored.last_sequence_number) == (&self.table_uuid, self.last_sequence_number)
+                    && stored.snapshots().all(|it| self.snapshot(it.snapshot_id) == Some(it))
+                    && stored.refs().all(|(name, it)| self.reference(name) == Some(it))
+                    && properties.all(|(name, value)| self.property(name) == Some(value))
+            }
+            Some(Err(error)) if error.state != SqlState::FORBIDDEN => return Err(error),
+            _ => {
+                let logged = self.snapshot_log.iter().flatten().filter_map(|it| it["snapshot-id"].as_i64());
+                self.refs().map(|(_, it)| it.snapshot_id).chain(logged).all(|id| self.snapshot(id).is_some())
+                    && self.reference(MAIN).is_some()
+                    && self.current().is_some_and(|it| it.sequence_number > 0)
+            }
+        };
+        if is_complete { Ok(()) } else { Err(self.incomplete("lacks some of its snapshots, refs or properties")) }
+    }
+
+    fn incomplete(&self, reason: &str) -> seamline_core::Error {
+        SqlState::NOT_READY.error(format!("the catalog's description of the table \"{}\" {reason}", self.name))
     }
 
     /// The value of one of its properties.
@@ -130,35 +247,43 @@ impl Table {
 
     /// None until it is first written.
     pub fn current(&self) -> Option<&TableSnapshot> {
-        self.snapshots().find(|snapshot| Some(snapshot.snapshot_id) == self.current_snapshot_id)
+        self.snapshot(self.current_id()?)
+    }
+
+    /// Java's library writes -1 for none.
+    pub(super) fn current_id(&self) -> Option<i64> {
+        self.current_snapshot_id.filter(|&id| id != -1)
+    }
+
+    /// The current snapshot, its parent, and so on, as far as they have not expired.
+    pub fn history(&self) -> impl Iterator<Item = &TableSnapshot> {
+        self.ancestors(self.current_id())
+    }
+
+    /// The snapshot with this id, its parent, and so on.
+    pub(super) fn ancestors(&self, id: Option<i64>) -> impl Iterator<Item = &TableSnapshot> {
+        let parent = |it: &&TableSnapshot| self.snapshot(it.parent_snapshot_id?);
+        std::iter::successors(id.and_then(|id| self.snapshot(id)), parent).take(self.places.len())
+    }
+
+    pub(super) fn snapshot(&self, id: i64) -> Option<&TableSnapshot> {
+        self.snapshots.as_ref()?.get(*self.places.get(&id)?)
     }
 
     pub(super) fn snapshots(&self) -> impl Iterator<Item = &TableSnapshot> {
         self.snapshots.iter().flatten()
     }
 
-    /// How many snapshots it has lost so far, whoever has expired them.
-    pub fn expired_count(&self) -> i64 {
-        self.last_sequence_number - self.snapshots().count() as i64
+    pub(super) fn reference(&self, name: &str) -> Option<&Reference> {
+        self.refs.as_ref()?.get(name)
     }
 
-    /// Whether its snapshots may expire, and its files be deleted. Its owner forbids that if another table shares the files, as do
-    /// catalogs whose branches each show only their own snapshot.
-    pub(super) fn allows_collection(&self) -> bool {
-        self.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true"))
+    pub(super) fn refs(&self) -> impl Iterator<Item = (&String, &Reference)> {
+        self.refs.iter().flatten()
     }
 
-    /// The snapshots to expire with a commit, so that at least `keep` of those that are `own` stay, and at most a quarter more.
-    /// They go in batches, as each batch takes a sweep. One that a tag or another branch names stays too.
-    pub fn to_expire(&self, keep: usize, is_own: impl Fn(&TableSnapshot) -> bool) -> Vec<i64> {
-        if !self.allows_collection() {
-            return Vec::new();
-        }
-        let named = self.refs.iter().flatten().filter(|(name, _)| *name != "main");
-        let named = Vec::from_iter(named.filter_map(|(_, it)| it["snapshot-id"].as_i64()));
-        let mut own = Vec::from_iter(self.snapshots().filter(|it| is_own(it) && !named.contains(&it.snapshot_id)));
-        own.sort_by_key(|snapshot| snapshot.sequence_number);
-        let excess = (own.len() + 1).saturating_sub(keep);
-        own.iter().take(if excess > keep / 4 { excess } else { 0 }).map(|it| it.snapshot_id).collect()
+    /// The paths of its earlier metadata files, the oldest first.
+    pub(super) fn earlier_states(&self) -> impl Iterator<Item = &str> {
+        self.metadata_log.iter().flatten().filter_map(|it| it["metadata-file"].as_str())
     }
 }
