@@ -1,8 +1,10 @@
 //! Proxies in front of every peer port, etcd and the bucket, which can hold back what one party sends to another.
 //!
-//! A cut may hold back all, or only [some](Effect). It loses nothing and says nothing, as when packets are dropped: bytes wait, and arrive late when it heals, unless
-//! the heal breaks the connection instead. All nodes dial from one address, so the one that dialled is found by asking
-//! `/proc` who owns the socket. Without `/proc`, only connections *to* a node are cut.
+//! A cut may hold back all, or only [some](Effect). It loses nothing and says nothing, as when packets are dropped: bytes wait, and
+//! arrive late when it heals, unless the heal breaks the connection instead.
+//!
+//! A node advertises one address to all its peers, so the one that dialled is found by asking Linux's `/proc` who owns the socket.
+//! A connection that no node owns is never cut: its dialler has hung up, or is a tool such as `seamline backup`.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -128,24 +130,27 @@ impl Network {
 
     /// The node that holds the socket with these local and remote ports, which has been open `since` then.
     ///
-    /// One search serves all connections that were open when it began. A search for each held up all traffic for seconds
-    /// at the start of a cut, among eight workers on a busy machine.
+    /// One search settles all connections that were open when it began, also those that it doesn't find. So none waits for more than
+    /// two searches, however many dials are given up meanwhile.
     async fn owner_of(&self, ports: (u16, u16), since: Instant) -> Option<String> {
-        let known = || self.owners.lock().as_ref().filter(|(began, _)| *began >= since)?.1.get(&ports).cloned();
-        if let Some(node) = known() {
-            return Some(node);
+        let settled = || Some(self.owners.lock().as_ref().filter(|(began, _)| *began >= since)?.1.get(&ports).cloned());
+        if let Some(owner) = settled() {
+            return owner;
         }
         let (_turn, network) = (self.searching.lock().await, self.clone());
-        if known().is_none() {
+        if settled().is_none() {
             tokio::task::spawn_blocking(move || network.search()).await.ok()?;
         }
-        known()
+        settled().flatten()
     }
 
     fn search(&self) {
         let (began, pids) = (Instant::now(), self.pids.lock().clone());
         let found = socket_owners(pids);
-        *self.owners.lock() = Some((began, found));
+        let mut owners = self.owners.lock();
+        if owners.as_ref().is_none_or(|(latest, _)| *latest <= began) {
+            *owners = Some((began, found));
+        }
     }
 
     async fn relay(self, dialled: TcpStream, party: String, target: String) -> std::io::Result<()> {
@@ -172,7 +177,7 @@ impl Network {
                 for cut in &standing {
                     let (near, far) =
                         if inbound || cut.is_of_dials { (&cut.to, &cut.from) } else { (&cut.from, &cut.to) };
-                    if !near.contains(&party) || identify().await.is_some_and(|node| !far.contains(&node)) {
+                    if !near.contains(&party) || identify().await.is_none_or(|node| !far.contains(&node)) {
                         continue;
                     }
                     match &cut.effect {
@@ -267,5 +272,28 @@ mod tests {
         assert!(timeout(Duration::from_millis(200), b.read_u8()).await.is_err());
         network.heal();
         assert_eq!(b.read_u8().await.unwrap(), 1);
+    }
+
+    #[tokio::test]
+    async fn one_search_settles_all_the_dials_that_were_given_up_before_it() {
+        let (network, since) = (Network::default(), Instant::now());
+        let last_search = || network.owners.lock().as_ref().map(|(began, _)| *began);
+        assert_eq!(network.owner_of((1, 1), since).await, None);
+        let first = last_search();
+        assert_eq!(network.owner_of((2, 1), since).await, None);
+        assert!(first.is_some() && last_search() == first);
+    }
+
+    #[tokio::test]
+    async fn a_cut_spares_a_dialler_that_is_no_node() {
+        let (network, listener) = (Network::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let address = network.proxy("b", &listener.local_addr().unwrap().to_string()).await.unwrap();
+        let (from, to) = (vec!["a".into()], vec!["b".into()]);
+        network.cut(&[Cut { from, to, is_of_dials: true, effect: Effect::Silence, breaks: false }]);
+
+        let mut tool = TcpStream::connect(address).await.unwrap();
+        tool.write_u8(1).await.unwrap();
+        let (mut b, _) = listener.accept().await.unwrap();
+        assert_eq!(timeout(Duration::from_secs(60), b.read_u8()).await.unwrap().unwrap(), 1);
     }
 }
