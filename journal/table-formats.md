@@ -46,7 +46,7 @@ For the last row, these were weighed:
 | Read the last file but one, which is surely committed | Every sound table would lose its last commit. |
 | Distrust a recent file | A failed commit stays the last for as long as nobody writes. |
 
-So that case stays a [known issue](../docs/known-issues.md#wrong-answers), with a test. The notice names the file, to be compared with the catalog's.
+So that case was a known issue through 0.33.0. Refusal [has won since](bugs/copy-guessed-an-iceberg-folders-metadata.md): a wrong answer is worse than a longer path.
 
 ## Build time
 

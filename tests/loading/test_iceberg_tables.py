@@ -21,7 +21,7 @@ from deltalake import write_deltalake
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.types import DoubleType, LongType, StringType
 
-from harness import known_issue, refused, shows_bug
+from harness import refused
 from harness.iceberg import CatalogBucket, duckdb_with_iceberg, local_catalog
 from harness.lake_tables import Loader, by_id
 
@@ -53,6 +53,11 @@ def create(folder):
 
 def local(url):
     return Path(url.removeprefix("file://"))
+
+
+def leave_hint(table):
+    """Names its current metadata file in its folder, as some writers do after each commit."""
+    (file := local(table.metadata_location)).with_name("version-hint.text").write_text(file.name)
 
 
 def change_metadata(table, change):
@@ -136,7 +141,7 @@ def test_each_snapshot_has_pyicebergs_rows_in_its_own_schema(lake, create, versi
         schema.rename_column("tags.n", "count").update_column("id", LongType()).update_column("price", DoubleType())
     with table.update_schema() as schema:
         schema.add_column(("stops", "miles"), LongType()).add_column("note", StringType()).move_first("tags")
-    rows = lake.load(f"{columns}, price float8, note text DEFAULT 'ours'", table.location(), ICEBERG)
+    rows = lake.load(f"{columns}, price float8, note text DEFAULT 'ours'", table.metadata_location, ICEBERG)
     assert rows == by_id(table.scan().to_arrow()) and len(rows) == 119
     assert rows[0]["stops"] == [{"town": "c10", "note": None, "miles": None}]
     assert lake.notices == [
@@ -145,11 +150,11 @@ def test_each_snapshot_has_pyicebergs_rows_in_its_own_schema(lake, create, versi
     for snapshot in table.snapshots():
         expected = by_id(table.scan(snapshot_id=snapshot.snapshot_id).to_arrow())
         assert (
-            lake.load(f"{columns}, price float8", table.location(), f"{ICEBERG}, VERSION {snapshot.snapshot_id}")
+            lake.load(f"{columns}, price float8", table.metadata_location, f"{ICEBERG}, VERSION {snapshot.snapshot_id}")
             == expected
         )
     with refused("58P01", "has no snapshot 7"):
-        lake.load(columns, table.location(), f"{ICEBERG}, VERSION 7")
+        lake.load(columns, table.metadata_location, f"{ICEBERG}, VERSION 7")
 
 
 def test_columns_go_by_field_id_and_not_by_name(lake, create):
@@ -158,7 +163,9 @@ def test_columns_go_by_field_id_and_not_by_name(lake, create):
         table.update_schema().rename_column(old, new).commit()
     table.update_schema().delete_column("c").commit()
     table.update_schema().add_column("c", LongType()).commit()
-    assert lake.load("id int, a int, b int, c int", table.location(), ICEBERG) == [{"id": 1, "a": 3, "b": 2, "c": None}]
+    assert lake.load("id int, a int, b int, c int", table.metadata_location, ICEBERG) == [
+        {"id": 1, "a": 3, "b": 2, "c": None}
+    ]
 
 
 NOON = datetime(2026, 5, 1, 12, 0, 0, 5)
@@ -181,12 +188,12 @@ def test_a_column_that_a_file_lacks_has_its_partitions_value_or_its_initial_defa
     rows = pa.table({"id": [1, 2]} | {column[0]: [value, None] for column, value, _ in VALUES})
     table, columns = create(rows, rows.column_names[1:]), f"id int, {', '.join(it[0] for it in VALUES)}"
     lake.cluster.options += " -c timezone=Asia/Tokyo"
-    assert lake.load(columns, table.location(), ICEBERG) == by_id(rows)
+    assert lake.load(columns, table.metadata_location, ICEBERG) == by_id(rows)
     # As in a table that was migrated from Hive.
     for task in table.scan().plan_files():
         pq.write_table(pq.ParquetFile(file := local(task.file.file_path)).read(["id"]), file)
     change_entries(table, file_size_in_bytes=file.stat().st_size)
-    assert lake.load(columns, table.location(), ICEBERG) == by_id(rows)
+    assert lake.load(columns, table.metadata_location, ICEBERG) == by_id(rows)
 
     def add_anew(metadata):
         metadata["format-version"] = 3
@@ -194,7 +201,7 @@ def test_a_column_that_a_file_lacks_has_its_partitions_value_or_its_initial_defa
             field |= {"id": field["id"] + 100, "initial-default": default, "write-default": None}
 
     change_metadata(table, add_anew)
-    assert lake.load(columns, table.location(), ICEBERG) == [by_id(rows)[0] | {"id": id} for id in (1, 2)]
+    assert lake.load(columns, table.metadata_location, ICEBERG) == [by_id(rows)[0] | {"id": id} for id in (1, 2)]
 
 
 def test_a_default_of_type_double_is_exact_to_its_last_bit(lake, create):
@@ -205,7 +212,7 @@ def test_a_default_of_type_double_is_exact_to_its_last_bit(lake, create):
         for name, default in defaults.items()
     ]
     change_metadata(table, lambda it: it["schemas"][-1]["fields"].extend(fields))
-    assert lake.load(", ".join(f"{name} float8" for name in defaults), table.location(), ICEBERG) == [defaults]
+    assert lake.load(", ".join(f"{name} float8" for name in defaults), table.metadata_location, ICEBERG) == [defaults]
 
 
 def test_large_delete_files_are_held_one_at_a_time(launch, create, folder):
@@ -213,7 +220,7 @@ def test_large_delete_files_are_held_one_at_a_time(launch, create, folder):
     for id in range(16):
         rows = pa.table({"id": [id] * 2500, "note": [random.randbytes(3000) for _ in range(2500)]})
         add_deletes(table, rows, {"id": 1, "note": 2}, 2, key=["id"])
-    assert lake.load("id int", table.location(), ICEBERG) == [{"id": id} for id in range(16, 20)]
+    assert lake.load("id int", table.metadata_location, ICEBERG) == [{"id": id} for id in range(16, 20)]
 
 
 def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, create):
@@ -221,7 +228,7 @@ def test_a_partitions_value_fills_a_field_of_a_struct_that_a_file_lacks(lake, cr
     [task] = table.scan().plan_files()
     pq.write_table(pq.ParquetFile(file := local(task.file.file_path)).read(["id"]), file)
     change_entries(table, file_size_in_bytes=file.stat().st_size)
-    rows = lake.load("id int, place jsonb", table.location(), ICEBERG)
+    rows = lake.load("id int, place jsonb", table.metadata_location, ICEBERG)
     assert rows == [{"id": 1, "place": {"country": "fr", "city": None}}]
 
 
@@ -229,7 +236,7 @@ def test_a_partition_column_may_have_any_name(lake, create):
     names = ["año", "日期", "1st day"]
     table = create(rows := pa.table({"id": [1, 2]} | dict.fromkeys(names, ["a", "b"])), names)
     columns = ", ".join(f'"{name}" text' for name in names)
-    assert lake.load(f"id int, {columns}", table.location(), ICEBERG) == by_id(rows)
+    assert lake.load(f"id int, {columns}", table.metadata_location, ICEBERG) == by_id(rows)
 
 
 def test_registered_files_are_read_by_the_name_mapping(lake, create, folder):
@@ -238,11 +245,11 @@ def test_registered_files_are_read_by_the_name_mapping(lake, create, folder):
     table.add_files([f"file://{folder}/plain.parquet"])
     table.update_schema().rename_column("place", "spot").commit()
     table.update_schema().rename_column("spot.lat", "y").commit()
-    rows = lake.load("id int, spot jsonb", table.location(), ICEBERG)
+    rows = lake.load("id int, spot jsonb", table.metadata_location, ICEBERG)
     assert rows == by_id(table.scan().to_arrow()) == [{"id": id, "spot": {"y": id}} for id in (1, 2)]
     change_metadata(table, lambda it: it["properties"].clear())
     with refused("0A000", "without field ids"):
-        lake.load("id int", table.location(), ICEBERG)
+        lake.load("id int", table.metadata_location, ICEBERG)
 
 
 def test_equality_deletes_apply_to_older_files_in_their_partition(lake, create):
@@ -260,9 +267,9 @@ def test_equality_deletes_apply_to_older_files_in_their_partition(lake, create):
     add_deletes(table, pa.table({"kind": [None, None, "a"], "k": [3, 4, 5], "id": [0] * 3}), ids, 3, key=["kind", "k"])
     gone = {100, 200, 101, 208, 103, 203}
     expected = [{"id": id} for n in (1, 2, 3) for id in batch(n)["id"].to_pylist() if id not in gone]
-    assert lake.load("id int", table.location(), ICEBERG) == expected == read_with_duckdb(table, "id")
+    assert lake.load("id int", table.metadata_location, ICEBERG) == expected == read_with_duckdb(table, "id")
     table.update_schema().delete_column("kind").rename_column("k", "key").commit()
-    assert lake.load("id int", table.location(), ICEBERG) == expected
+    assert lake.load("id int", table.metadata_location, ICEBERG) == expected
 
 
 def test_equality_deletes_go_by_nested_widened_and_added_columns(lake, create):
@@ -274,9 +281,9 @@ def test_equality_deletes_go_by_nested_widened_and_added_columns(lake, create):
     nested = pa.struct([pa.field("k", pa.int64(), metadata={"PARQUET:field_id": "3"})])
     add_deletes(table, pa.table({"s": pa.array([{"k": 7}, None], nested)}), {"s": 2, "k": 3}, 2, key=["k"])
     add_deletes(table, pa.table({"id": [2, 5], "z": [None, 1]}), {"id": 1, "z": 4}, 2)
-    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 5}, {"id": 6}]
+    assert lake.load("id int", table.metadata_location, ICEBERG) == [{"id": 5}, {"id": 6}]
     add_deletes(table, pa.table({"k": [9]}), {"k": 3}, 2)
-    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 6}]
+    assert lake.load("id int", table.metadata_location, ICEBERG) == [{"id": 6}]
 
 
 def test_a_position_delete_file_may_name_several_data_files_and_those_of_its_own_commit(lake, create):
@@ -286,7 +293,7 @@ def test_a_position_delete_file_may_name_several_data_files_and_those_of_its_own
     paths = sorted(task.file.file_path for task in table.scan().plan_files())
     add_deletes(table, pa.table({"file_path": paths, "pos": [1] * 3}), POSITION_IDS, 2, content=POSITION_DELETES)
     add_deletes(table, pa.table({"file_path": paths, "pos": [0] * 3}), POSITION_IDS, 1, content=POSITION_DELETES)
-    assert [row["id"] for row in lake.load("id int", table.location(), ICEBERG)] == [12, 20, 22, 30, 31, 32]
+    assert [row["id"] for row in lake.load("id int", table.metadata_location, ICEBERG)] == [12, 20, 22, 30, 31, 32]
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -331,10 +338,12 @@ def test_a_table_that_duckdb_has_changed_loads_through_the_catalog(stack, launch
 def test_a_folder_is_refused_if_only_its_catalog_knows_its_current_metadata(lake, create, folder):
     table = create(pa.table({"id": [1]}))
     first = local(table.metadata_location)
+    leave_hint(table)
     shutil.copy(first, loser := first.with_name(f"{first.name[:5]}-{uuid.uuid4()}.metadata.json"))
     with refused("22023", loser.name):
         lake.load("id int", table.location(), ICEBERG)
     table.append(pa.table({"id": [2]}))
+    leave_hint(table)
     assert len(lake.load("id int", table.location(), ICEBERG)) == 2
     (zipped := folder / "v1.gz.metadata.json").write_bytes(gzip.compress(first.read_bytes()))
     assert lake.load("id int", first, ICEBERG) == lake.load("id int", zipped, ICEBERG) == [{"id": 1}]
@@ -387,12 +396,27 @@ def test_a_folder_is_refused_if_its_last_metadata_file_is_not_the_one_that_its_h
     assert len(lake.load("id int", table.location(), ICEBERG)) == 2
 
 
-@known_issue("only its catalog knows that the last metadata file of a folder without a hint is not committed")
 def test_a_folder_without_a_hint_gives_no_uncommitted_rows(lake, create):
-    write_uncommitted(table := create(pa.table({"id": [1]})))
-    rows = lake.load("id int", table.location(), ICEBERG)
-    with shows_bug():
-        assert rows == [{"id": 1}]
+    committed = write_uncommitted(table := create(pa.table({"id": [1]})))
+    for options in ICEBERG, f"{ICEBERG}, VERSION {table.current_snapshot().snapshot_id}":
+        with refused("22023", "use the option CATALOG, or give the path of the metadata file"):
+            lake.load("id int", table.location(), options)
+    assert lake.load("id int", committed, ICEBERG) == [{"id": 1}]
+
+
+def test_a_folder_gives_no_old_rows_once_its_metadata_has_moved(lake, create, folder):
+    table = create(pa.table({"id": [1]}))
+    last_here, moved = local(table.metadata_location), {"write.metadata.path": f"file://{folder}/elsewhere"}
+    table.transaction().set_properties(moved).commit_transaction()
+    table.append(pa.table({"id": [2]}))
+    with refused("22023", "use the option CATALOG"):
+        lake.load("id int", table.location(), ICEBERG)
+    # Some catalogs put the file that sets the property into the old folder.
+    metadata = json.loads(last_here.read_text())
+    last_here.with_name("v9.metadata.json").write_text(json.dumps(metadata | {"properties": moved}))
+    with refused("22023", "write.metadata.path"):
+        lake.load("id int", table.location(), ICEBERG)
+    assert len(lake.load("id int", table.metadata_location, ICEBERG)) == 2
 
 
 def test_a_registered_file_has_all_its_rows_and_its_table_has_the_live_ones(lake, create, folder):
@@ -405,7 +429,7 @@ def test_a_registered_file_has_all_its_rows_and_its_table_has_the_live_ones(lake
     table.delete("id = 2")
     assert (list(plain.iterdir()), file.read_bytes()) == ([file], written)
     assert lake.load("id int", file, "FORMAT parquet") == [{"id": 2}, {"id": 3}]
-    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}, {"id": 3}]
+    assert lake.load("id int", table.metadata_location, ICEBERG) == [{"id": 1}, {"id": 3}]
 
 
 def test_what_is_not_supported_or_outside_external_is_refused(lake, create, folder):
@@ -431,12 +455,12 @@ def test_what_is_not_supported_or_outside_external_is_refused(lake, create, fold
     ]:
         change_metadata(table, change) if callable(change) else change_entries(table, **change)
         with refused(sqlstate, saying):
-            lake.load("id int, v text", table.location(), ICEBERG)
+            lake.load("id int, v text", table.metadata_location, ICEBERG)
         shutil.copytree(backup, local(table.location()), dirs_exist_ok=True)
-    assert lake.load("id int", table.location(), ICEBERG) == [{"id": 1}]
+    assert lake.load("id int", table.metadata_location, ICEBERG) == [{"id": 1}]
     local(manifest_list).write_bytes(local(manifest_list).read_bytes()[:-20])
     with refused("22P04", local(manifest_list).name):
-        lake.load("id int", table.location(), ICEBERG)
+        lake.load("id int", table.metadata_location, ICEBERG)
 
 
 class FakeCatalog(BaseHTTPRequestHandler):
@@ -468,6 +492,7 @@ def server(stack):
 def test_the_guides_examples_run(server, launch, create, folder):
     """One folder has an Iceberg table with one row, and a Delta Lake table with as many as it has versions."""
     table, address = create(pa.table({"id": [-1]})), f"http://127.0.0.1:{server.server_port}"
+    leave_hint(table)
     for version in range(43):
         write_deltalake(folder / "shop/orders", pa.table({"id": [version]}), mode="append")
     loaded = {"metadata": json.loads(local(table.metadata_location).read_text())}

@@ -12,12 +12,13 @@ use parquet::schema::types::TypePtr;
 use seamline_core::{Result, SqlState};
 use seamline_sql::Type;
 
-use super::int96::{self, Decode};
+use super::convert::Decode;
+use super::{calendar, int96};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
-/// What decodes the values of a file's column further than the library has: one for each of its leaves, in their order.
-pub struct Decoders(Vec<Option<Decode>>);
+/// The steps that decode a file's column further than the library has: some for each of its leaves, in their order.
+pub struct Decoders(Vec<Vec<Decode>>);
 
 impl Decoders {
     /// For the column with this `index`, which goes into this type.
@@ -34,19 +35,20 @@ impl Decoders {
         let leaves = (0..schema.num_columns()).filter(|&leaf| schema.get_column_root_idx(leaf) == index);
         let decoder = |(place, leaf): (usize, usize)| {
             let (leaf, written) = (schema.column(leaf), || written_type(file, index, place));
-            match leaf.physical_type() {
+            let first = match leaf.physical_type() {
                 PhysicalType::INT96 => Some(int96::decoder(written())),
                 _ if !is_printed => None,
-                PhysicalType::INT64 => duration_printer(written()?),
+                PhysicalType::INT64 => written().and_then(duration_printer),
                 _ => (matches!(leaf.logical_type_ref(), Some(LogicalType::Uuid)) && leaf.type_length() == 16)
                     .then_some(uuids as Decode),
-            }
+            };
+            first.into_iter().chain(calendar::decoder(file, leaf.physical_type())).collect()
         };
         Ok(Self(leaves.enumerate().map(decoder).collect()))
     }
 
-    pub fn apply(&self, values: &ArrayRef) -> ArrayRef {
-        if self.0.iter().all(Option::is_none) { values.clone() } else { decoded(values, &mut self.0.iter()) }
+    pub fn apply(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        if self.0.iter().all(Vec::is_empty) { Ok(values.clone()) } else { decoded(values, &mut self.0.iter()) }
     }
 }
 
@@ -56,28 +58,28 @@ fn has_variant(field: &TypePtr) -> bool {
 }
 
 /// Some `values`, whose leaves take the next `decoders`.
-fn decoded(values: &ArrayRef, decoders: &mut slice::Iter<Option<Decode>>) -> ArrayRef {
+fn decoded(values: &ArrayRef, decoders: &mut slice::Iter<Vec<Decode>>) -> Result<ArrayRef> {
     let retyped =
         |field: &FieldRef, to: &dyn Array| Arc::new(Field::clone(field).with_data_type(to.data_type().clone()));
-    let mut structs = |structs: &StructArray| {
-        let columns = Vec::from_iter(structs.columns().iter().map(|column| decoded(column, decoders)));
+    let mut structs = |structs: &StructArray| -> Result<_> {
+        let columns = structs.columns().iter().map(|column| decoded(column, decoders)).collect::<Result<Vec<_>>>()?;
         let fields = structs.fields().iter().zip(&columns).map(|(field, column)| retyped(field, column)).collect();
-        StructArray::new(fields, columns, structs.nulls().cloned())
+        Ok(StructArray::new(fields, columns, structs.nulls().cloned()))
     };
-    match values.data_type() {
-        DataType::Struct(_) => Arc::new(structs(values.as_struct())),
+    Ok(match values.data_type() {
+        DataType::Struct(_) => Arc::new(structs(values.as_struct())?),
         DataType::Map(..) => {
             let (field, offsets, entries, nulls, is_sorted) = values.as_map().clone().into_parts();
-            let entries = structs(&entries);
+            let entries = structs(&entries)?;
             Arc::new(MapArray::new(retyped(&field, &entries), offsets, entries, nulls, is_sorted))
         }
         DataType::List(_) => {
             let (field, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
-            let elements = decoded(&elements, decoders);
+            let elements = decoded(&elements, decoders)?;
             Arc::new(ListArray::new(retyped(&field, &elements), offsets, elements, nulls))
         }
-        _ => decoders.next().copied().flatten().map_or_else(|| values.clone(), |decode| decode(values)),
-    }
+        _ => decoders.next().into_iter().flatten().try_fold(values.clone(), |values, decode| decode(&values))?,
+    })
 }
 
 /// The type that the leaf at this `place` of a file's column with this `index` had in Arrow, if its writer has recorded that.
@@ -107,14 +109,14 @@ fn duration_printer(written: DataType) -> Option<Decode> {
     }
 }
 
-fn uuids(values: &ArrayRef) -> ArrayRef {
-    let Ok(uuids) = Type::Uuid.accept(values) else { return values.clone() };
-    Arc::new(StringViewArray::from_iter((0..uuids.len()).map(|row| Type::Uuid.to_text(&uuids, row))))
+fn uuids(values: &ArrayRef) -> Result<ArrayRef> {
+    let Ok(uuids) = Type::Uuid.accept(values) else { return Ok(values.clone()) };
+    Ok(Arc::new(StringViewArray::from_iter((0..uuids.len()).map(|row| Type::Uuid.to_text(&uuids, row)))))
 }
 
 /// As PostgreSQL prints an interval that has no days.
-fn durations<const NANOS_PER_TICK: u64>(values: &ArrayRef) -> ArrayRef {
-    let Some(values) = values.as_primitive_opt::<Int64Type>() else { return values.clone() };
+fn durations<const NANOS_PER_TICK: u64>(values: &ArrayRef) -> Result<ArrayRef> {
+    let Some(values) = values.as_primitive_opt::<Int64Type>() else { return Ok(values.clone()) };
     let print = |ticks: i64| {
         let micros = (u128::from(ticks.unsigned_abs()) * u128::from(NANOS_PER_TICK) + 500) / 1000;
         let (sign, seconds) = (if ticks < 0 && micros > 0 { "-" } else { "" }, micros / 1_000_000);
@@ -122,5 +124,5 @@ fn durations<const NANOS_PER_TICK: u64>(values: &ArrayRef) -> ArrayRef {
         let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
         format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
     };
-    Arc::new(StringViewArray::from_iter(values.iter().map(|ticks| ticks.map(print))))
+    Ok(Arc::new(StringViewArray::from_iter(values.iter().map(|ticks| ticks.map(print)))))
 }

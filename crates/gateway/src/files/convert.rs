@@ -85,6 +85,9 @@ pub fn convert(values: &ArrayRef, ty: Type, zone: Zone) -> Result<ArrayRef> {
     ty.parse_in(zone, ranges.into_iter().map(|range| Some(&text[range?]))).map_err(|(_, error)| error)
 }
 
+/// What decodes values further than the library has, before they are converted.
+pub type Decode = fn(&ArrayRef) -> Result<ArrayRef>;
+
 /// Values that aren't nested, in the SQL type that is nearest to theirs. Instants are in UTC, whatever the session's zone.
 fn in_own_type(values: &ArrayRef) -> Result<(Type, ArrayRef)> {
     use DataType::*;

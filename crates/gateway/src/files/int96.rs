@@ -9,9 +9,9 @@ use arrow::datatypes::DataType;
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use seamline_core::Result;
 
-/// What decodes values further than the library has.
-pub type Decode = fn(&ArrayRef) -> ArrayRef;
+use super::convert::Decode;
 
 const BYTES: i32 = 12;
 const JULIAN_DAY_OF_1970: i128 = 2_440_588;
@@ -44,14 +44,14 @@ pub fn decoder(written: Option<DataType>) -> Decode {
 }
 
 /// The timestamps, rounded to microseconds.
-fn timestamps<const HAS_ZONE: bool>(values: &ArrayRef) -> ArrayRef {
-    match values.data_type() {
+fn timestamps<const HAS_ZONE: bool>(values: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
         DataType::FixedSizeBinary(BYTES) => {
             let micros = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(microseconds));
             Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone_opt(HAS_ZONE.then_some("UTC")))
         }
         _ => values.clone(),
-    }
+    })
 }
 
 fn microseconds(bytes: &[u8]) -> i64 {

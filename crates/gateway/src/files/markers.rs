@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 use parquet::file::metadata::FileMetaData;
 use seamline_core::{Result, SqlState};
 
+use super::spark_commits::Logs;
+
 pub const DELTA_LOG: &str = "_delta_log";
 pub const HUDI_LOG: &str = ".hoodie";
 /// It may have the extension of the table's files.
@@ -26,13 +28,18 @@ const ADVICE: &str = "Load the table itself, with FORMAT delta or FORMAT iceberg
 /// The name of a table format, and its `FORMAT` in `COPY` if it has one.
 type Format = (&'static str, Option<&'static str>);
 
-/// The URLs of the folders that have a marker.
+/// What the names around some files show of their writers.
 #[derive(Default)]
-pub struct Markers(BTreeMap<String, Format>);
+pub struct Markers {
+    /// By URL, the folders that have a table's marker.
+    tables: BTreeMap<String, Format>,
+    pub logs: Logs,
+}
 
 impl Markers {
     /// Notes the markers that the URL of a file or a folder shows.
     pub fn note(&mut self, url: &str) {
+        self.logs.note(url);
         for (folder, rest) in url.match_indices('/').map(|(at, _)| (&url[..at], &url[at + 1..])) {
             let format = match rest.split_once('/').unwrap_or((rest, "")) {
                 (DELTA_LOG, _) => ("Delta Lake", Some("delta")),
@@ -40,13 +47,14 @@ impl Markers {
                 (ICEBERG_METADATA, name) if is_icebergs_metadata(name) => ("Iceberg", Some("iceberg")),
                 _ => continue,
             };
-            self.0.insert(folder.into(), format);
+            self.tables.insert(folder.into(), format);
         }
     }
 
     /// Fails if a file is beneath a marker, or may be beneath one above the last of its folders that `is_visible`.
     pub fn check(&self, url: &str, is_visible: impl Fn(&str) -> bool) -> Result<()> {
-        if let Some((folder, (format, option))) = folders_of(url).filter_map(|it| self.0.get_key_value(it)).last() {
+        if let Some((folder, (format, option))) = folders_of(url).filter_map(|it| self.tables.get_key_value(it)).last()
+        {
             let advice = match option {
                 Some(option) => format!("Load its current rows with COPY ... FROM '{folder}' (FORMAT {option})"),
                 None => "Export one snapshot to plain Parquet in another folder, with the table's own reader".into(),
@@ -120,6 +128,6 @@ pub fn folders_of(url: &str) -> impl Iterator<Item = &str> {
     url.rmatch_indices('/').map(|(at, _)| &url[..at])
 }
 
-fn name_of(url: &str) -> &str {
+pub fn name_of(url: &str) -> &str {
     url.rsplit_once('/').map_or(url, |(_, name)| name)
 }

@@ -4,6 +4,7 @@
 //! [decodes](reader) and writes to a staging table.
 
 mod annotated;
+mod calendar;
 mod convert;
 mod export;
 mod external;
@@ -19,6 +20,7 @@ mod parquet;
 mod pattern;
 mod reader;
 mod sources;
+mod spark_commits;
 mod split;
 mod table;
 mod table_storage;

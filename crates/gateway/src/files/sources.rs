@@ -153,7 +153,7 @@ impl Source {
     }
 
     fn decode(&self, values: &ArrayRef) -> Result<ArrayRef> {
-        let values = self.decoders.apply(values);
+        let values = self.decoders.apply(values)?;
         match &self.in_table {
             Some((projection, column)) => projection.apply(column, &values),
             None => Ok(values),

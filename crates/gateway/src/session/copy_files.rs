@@ -39,7 +39,14 @@ impl Session {
     pub(super) async fn copy_files(&mut self, copy: CopyFiles, interrupt: &Interrupt) -> Result<u64> {
         let CopyFiles { target, path, style, options, lake_table } = copy;
         let (table, files) = match lake_table {
-            None => (None, interrupt.guard(list_plain_files(&self.files.external, &path)).await?),
+            None => {
+                let listing = list_plain_files(&self.files.external, &path, options.are_plain);
+                let (files, left_out) = interrupt.guard(listing).await?;
+                if left_out > 0 {
+                    self.notice(format!("files that Spark has not committed are left out: {left_out}"));
+                }
+                (None, files)
+            }
             Some(table) => {
                 let listed = interrupt.guard(TableFiles::list(&self.files.external, path, *table, &target)).await?;
                 self.notice(format!("loading {}", listed.description));

@@ -1,9 +1,9 @@
 //! Finds a table's metadata without its catalog.
 //!
 //! Each commit writes a metadata file with the next number. Without a catalog, `v7.metadata.json` is committed once it exists. With
-//! one, `00007-<uuid>.metadata.json` is written first and may then lose to another, which only the catalog knows. So the file with
-//! the highest number is taken only if nothing in the folder contradicts it: a rival, another table's file, or `version-hint.text`,
-//! which a writer updates after its commit.
+//! one, `00007-<uuid>.metadata.json` is written first, and only the catalog knows whether it was then committed, or whether later files
+//! lie elsewhere. So such a file is taken only if `version-hint.text` names it, which a writer updates after its commit. Nor may
+//! anything in the folder contradict the file with the highest number: a rival, or another table's file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,8 @@ use super::metadata::Metadata;
 use crate::storage::{Storage, url_of};
 
 const SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+/// The property that says where a table's next metadata files go.
+const METADATA_PATH: &str = "write.metadata.path";
 const HINT: &str = "version-hint.text";
 
 impl Metadata {
@@ -35,23 +37,34 @@ impl Metadata {
         let Some(last) = versions.values().last() else {
             return Err(SqlState::MISSING.error(format!("\"{path}\" is not an Iceberg table: it has no metadata file")));
         };
-        let ambiguous = |one: &str, other: &str| {
+        let undecided = |reason: String| {
             SqlState::INVALID_ARGUMENT.error(format!(
-                "\"{folder}\" has both {one} and {other}, and only the table's catalog knows which counts; use the option \
-                 CATALOG, or give the path of the metadata file"
+                "\"{folder}\" {reason}, and only the table's catalog knows which file counts; use the option CATALOG, or give the \
+                 path of the metadata file"
             ))
         };
+        let ambiguous = |one: &str, other: &str| undecided(format!("has both {one} and {other}"));
         let latest = last.first().expect("no set is empty");
         if let Some(rival) = last.iter().nth(1) {
             return Err(ambiguous(latest, rival));
         }
-        if has_hint && !is_committed_by_its_name(latest) {
+        if !is_committed_by_its_name(latest) {
+            if !has_hint {
+                return Err(undecided(format!(
+                    "has no {HINT}, so its last file, {latest}, may be uncommitted or outdated"
+                )));
+            }
             let hint = storage.read(&format!("{folder}/{HINT}"))?;
             if !is_named_by(String::from_utf8_lossy(&hint).trim(), latest) {
                 return Err(ambiguous(latest, &format!("a {HINT} that names another file")));
             }
         }
         let metadata = read(&format!("{folder}/{latest}"))?;
+        if let Some(other) = metadata.property(METADATA_PATH)
+            && url_of(other.trim_end_matches('/')).ok().as_ref() != Some(&folder)
+        {
+            return Err(undecided(format!("has {latest}, whose {METADATA_PATH} is another folder")));
+        }
         // A table numbers its files anew if it is dropped and created again in its folder, or moves into a catalog.
         let ancestors = BTreeSet::from_iter(metadata.predecessors().chain([&**latest]));
         let suspects = versions.values().enumerate().filter(|(place, names)| *place == 0 || names.len() > 1);

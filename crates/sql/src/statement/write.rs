@@ -299,7 +299,7 @@ pub struct CopyFiles {
 /// The options of a `COPY` from a path, whatever its format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FileOptions {
-    /// `PLAIN_FILES`: whether all rows of a Parquet file are live, even if a table format's writer has made it.
+    /// `PLAIN_FILES`: whether all rows count, even in a file that a table format's writer has made, or that Spark has not committed.
     pub are_plain: bool,
     /// `HIVE_PARTITIONING`: whether a folder such as `day=1` gives that column to the files of text beneath it.
     pub uses_folders: bool,

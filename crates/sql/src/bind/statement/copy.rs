@@ -104,7 +104,8 @@ pub fn style_of_files(
         return Ok((None, file_options, Some(table.into())));
     }
     let is_parquet = is_parquet(path, options, &["format", "on_error", "plain_files"])?;
-    let of_style = Vec::from_iter(options.iter().filter(|(name, _)| name != "hive_partitioning").cloned());
+    let of_style = options.iter().filter(|(name, _)| !["hive_partitioning", "plain_files"].contains(&&**name));
+    let of_style = Vec::from_iter(of_style.cloned());
     Ok(((!is_parquet).then(|| style(&of_style, Copied::Into(target))).transpose()?, file_options, None))
 }
 
@@ -166,7 +167,7 @@ pub fn style(options: &[(String, Option<String>)], copied: Copied) -> Result<Cop
         match name.as_str() {
             "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
             "encoding" | "force_null" | "force_not_null" | "force_quote" | "on_error" => {}
-            "plain_files" => return Err(unsupported("PLAIN_FILES outside Parquet")),
+            "plain_files" => return Err(unsupported("PLAIN_FILES without a path")),
             _ => return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
         }
     }
