@@ -175,6 +175,17 @@ def test_older_files_are_read_in_the_widened_types(lake, folder):
     assert rows == [{"id": "1.00", "f": "0.10000000149011612", "d": "2026-05-01 00:00:00"}]
 
 
+def test_older_partitions_are_read_in_the_widened_types(lake, folder):
+    narrow = {"n": pa.array([Decimal("1.50")], pa.decimal128(5, 2)), "i": pa.array([-7], pa.int32())}
+    narrow |= {"f": pa.array([7], pa.int32()), "d": [date(1969, 5, 1)]}
+    write_deltalake(folder, pa.table({"id": [1]} | narrow), partition_by=list(narrow))
+    need_features(folder, "typeWidening", "timestampNtz")
+    wide = ["long", "decimal(9,4)", "decimal(12,2)", "double", "timestamp_ntz"]
+    change_schema(folder, lambda fields: [field.update(type=type) for field, type in zip(fields, wide, strict=True)])
+    rows = lake.load("n text, i text, f text, d text", folder, DELTA)
+    assert rows == [{"n": "1.5000", "i": "-7.00", "f": "7", "d": "1969-05-01 00:00:00"}]
+
+
 def test_deletion_vectors_apply_to_each_piece_of_a_file(lake, folder):
     count = 400_000
     write_deltalake(

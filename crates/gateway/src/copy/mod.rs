@@ -251,9 +251,13 @@ impl Loader {
         }
         match fields.len() - fields.lines.len() * self.places.len() {
             found if let Some(&place) = self.places.get(found) => {
-                Err(malformed(format!("missing data for column \"{}\"", self.column_name(place))))
+                let cause = records::likely_cause(&self.copy.style, record, self.places.len());
+                Err(malformed(format!("missing data for column \"{}\"{cause}", self.column_name(place))))
             }
-            found if found > self.places.len() => Err(malformed("extra data after last expected column")),
+            found if found > self.places.len() => {
+                let cause = records::likely_cause(&self.copy.style, record, self.places.len());
+                Err(malformed(format!("extra data after last expected column{cause}")))
+            }
             _ => Ok(true),
         }
     }

@@ -17,6 +17,22 @@ pub fn malformed(reason: impl std::fmt::Display) -> Error {
     BAD_COPY_FORMAT.error(reason)
 }
 
+/// What to add to the error about a `line` that doesn't have so many `fields`, if a usual cause shows.
+pub fn likely_cause(style: &CopyStyle, line: &[u8], fields: usize) -> String {
+    const DELIMITERS: [(u8, &str, &str); 4] =
+        [(b';', "semicolons", "';'"), (b'\t', "tabs", "E'\\t'"), (b',', "commas", "','"), (b'|', "bars", "'|'")];
+    if line.iter().all(|byte| *byte != style.delimiter && byte.is_ascii_whitespace()) {
+        return "; the line is blank, which counts as a row, so remove it".into();
+    }
+    let unquoted = line.split(|&byte| style.format == CopyFormat::Csv && byte == style.quote).step_by(2).flatten();
+    let count = |delimiter: u8| unquoted.clone().filter(|&&byte| byte == delimiter).count();
+    let is_likely = |other: u8| count(other) > count(style.delimiter) || count(other) > 0 && count(other) + 1 == fields;
+    match DELIMITERS.iter().find(|(other, ..)| *other != style.delimiter && is_likely(*other)) {
+        Some((_, name, literal)) => format!("; the line has {name}, so it may need the option DELIMITER {literal}"),
+        None => String::new(),
+    }
+}
+
 /// The fields of consecutive records, with their quoting and escapes removed.
 #[derive(Default)]
 pub struct Fields {

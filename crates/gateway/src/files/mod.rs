@@ -19,6 +19,7 @@ mod pages;
 mod parquet;
 mod pattern;
 mod reader;
+mod row_group;
 mod sources;
 mod spark_commits;
 mod split;

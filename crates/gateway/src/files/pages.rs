@@ -1,5 +1,6 @@
 //! The bytes of a Parquet row group, a window of each column at a time. So a row group may be larger than the memory.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +21,11 @@ const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// A page's header begins with its type and its size, as two fields of Thrift's compact protocol.
 const HEADER_START_BYTES: u64 = 8;
 const NEXT_I32_FIELD: u8 = 0x15;
+/// As much as nearly any page's header takes.
+const HEADER_BYTES: usize = 256;
+
+/// The first bytes of the pages that have been read, by their places. With these, a later reader skips those pages without a fetch.
+pub type Headers = Arc<Mutex<BTreeMap<u64, Bytes>>>;
 
 #[derive(Clone)]
 pub struct Pages(Arc<Shared>);
@@ -29,6 +35,7 @@ struct Shared {
     window_bytes: u64,
     /// In the order of the file.
     columns: Vec<Column>,
+    headers: Option<Headers>,
     /// The last error, of which the decoder would keep only the text.
     failure: Mutex<Option<Error>>,
 }
@@ -41,7 +48,12 @@ struct Column {
 
 impl Pages {
     /// Fetches the first windows of some columns. Together they take about `bytes`.
-    pub fn new(file: Arc<OpenFile>, chunks: &[&ColumnChunkMetaData], bytes: usize) -> Result<Self> {
+    pub fn new(
+        file: Arc<OpenFile>,
+        chunks: &[&ColumnChunkMetaData],
+        bytes: usize,
+        headers: Option<Headers>,
+    ) -> Result<Self> {
         let range = |chunk: &&ColumnChunkMetaData| {
             let start = u64::try_from(chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset())).ok()?;
             Some(start..start + u64::try_from(chunk.compressed_size()).ok()?).filter(|it| it.end <= file.file.bytes)
@@ -52,7 +64,7 @@ impl Pages {
         let windows = file.read_all(ranges.iter().map(|it| it.start..it.end.min(it.start + window_bytes)).collect())?;
         let column = |(bytes, window): (Range<u64>, _)| Column { window: Mutex::new((bytes.start, window)), bytes };
         let columns = ranges.into_iter().zip(windows).map(column).collect();
-        Ok(Self(Arc::new(Shared { file, window_bytes, columns, failure: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { file, window_bytes, columns, headers, failure: Mutex::default() })))
     }
 
     /// About the memory that decoding a column takes, if its pages are like its first: each is there as read and as decoded.
@@ -71,9 +83,18 @@ impl Pages {
         let column = self.column_at(start)?;
         let end = column.bytes.end.min(start + HEADER_START_BYTES);
         let header = column.cached(start..end).map_or_else(|| self.0.file.read(start..end), Ok)?;
-        let [NEXT_I32_FIELD, _, NEXT_I32_FIELD, size @ ..] = &header[..(end - start) as usize] else { return Ok(0) };
-        let digits = size.split_inclusive(|byte| byte & 0x80 == 0).next().unwrap_or_default();
-        checked(digits.iter().rev().fold(0, |zigzag, byte| zigzag << 7 | usize::from(byte & 0x7f)) / 2)
+        stated_bytes(&header)
+    }
+
+    /// At least the first bytes of the page at `start`.
+    fn header(&self, start: u64) -> Result<Bytes> {
+        let Some(headers) = &self.0.headers else { return self.fetch(start, HEADER_START_BYTES) };
+        if let Some(header) = headers.lock().get(&start) {
+            return Ok(header.clone());
+        }
+        let bytes = self.fetch(start, HEADER_BYTES as u64)?;
+        headers.lock().insert(start, Bytes::copy_from_slice(&bytes[..bytes.len().min(HEADER_BYTES)]));
+        Ok(bytes)
     }
 
     fn column_at(&self, place: u64) -> Result<&Column> {
@@ -118,9 +139,9 @@ impl ChunkReader for Pages {
     type T = Header;
 
     fn get_read(&self, start: u64) -> Result<Header, ParquetError> {
-        let unread = self.fetch(start, HEADER_START_BYTES).map_err(|error| self.fail(error))?;
+        let unread = self.header(start).map_err(|error| self.fail(error))?;
         // The decoder allocates whatever the header says.
-        checkpoint(self.page_bytes(start).map_err(|error| self.fail(error))?);
+        checkpoint(stated_bytes(&unread).map_err(|error| self.fail(error))?);
         Ok(Header { pages: self.clone(), next: start + unread.len() as u64, unread })
     }
 
@@ -145,6 +166,14 @@ impl Read for Header {
         }
         (&mut self.unread).reader().read(buffer)
     }
+}
+
+/// The uncompressed size of the page with this `header`, or 0 if it is none.
+fn stated_bytes(header: &[u8]) -> Result<usize> {
+    let start = &header[..header.len().min(HEADER_START_BYTES as usize)];
+    let [NEXT_I32_FIELD, _, NEXT_I32_FIELD, size @ ..] = start else { return Ok(0) };
+    let digits = size.split_inclusive(|byte| byte & 0x80 == 0).next().unwrap_or_default();
+    checked(digits.iter().rev().fold(0, |zigzag, byte| zigzag << 7 | usize::from(byte & 0x7f)) / 2)
 }
 
 fn checked(page_bytes: usize) -> Result<usize> {

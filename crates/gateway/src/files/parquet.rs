@@ -5,20 +5,16 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{take, take_record_batch};
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-};
-use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
-use seamline_core::{Error, Result, SqlState, memory};
+use seamline_core::{Error, Result, SqlState};
 use seamline_lakehouse::{DataFile, Deleted, Table};
 use seamline_sql::{Claim, FileOptions, Target, Zone};
-use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::external::OpenFile;
 use super::markers::check_footer;
-use super::pages::Pages;
+use super::row_group::{BATCH_BYTES, RowGroup, unreadable};
 use super::sources::{Footer, Sources};
 use super::{forms, int96};
 use crate::copy::{Findings, is_skippable, malformed};
@@ -26,12 +22,6 @@ use crate::value::unpacked_bytes;
 
 /// The footer's length, and the magic number.
 const TAIL_BYTES: u64 = 8;
-const BATCH_BYTES: usize = 1 << 20;
-const BATCH_ROWS: usize = 8192;
-
-/// The row groups that a worker decodes share a quarter of its memory, in so many parts.
-const MEMORY_PARTS: usize = 1024;
-static MEMORY: Semaphore = Semaphore::const_new(MEMORY_PARTS);
 
 pub struct ParquetReader {
     file: Arc<OpenFile>,
@@ -42,19 +32,11 @@ pub struct ParquetReader {
     skips_bad_rows: bool,
     pub findings: Findings,
     groups: Range<usize>,
-    group: Option<Group>,
+    group: Option<RowGroup>,
     /// Rows that are decoded and not yet converted, the first ones last.
     decoded: Vec<RecordBatch>,
     /// How many of the file's rows precede those.
     rows_before: u64,
-}
-
-/// The row group that is being decoded.
-struct Group {
-    batches: ParquetRecordBatchReader,
-    pages: Pages,
-    rows_left: i64,
-    _memory: SemaphorePermit<'static>,
 }
 
 impl ParquetReader {
@@ -109,14 +91,10 @@ impl ParquetReader {
                 for half in [rows as u32 / 2..rows as u32, 0..rows as u32 / 2] {
                     self.decoded.push(take_record_batch(&batch, &UInt32Array::from_iter_values(half))?);
                 }
-            } else if let Some(Group { batches, pages, rows_left, .. }) = &mut self.group {
-                match batches.next().transpose().map_err(|it| pages.take_failure().unwrap_or_else(|| unreadable(it)))? {
-                    Some(batch) if batch.num_rows() as i64 <= *rows_left => {
-                        *rows_left -= batch.num_rows() as i64;
-                        self.decoded.push(batch);
-                    }
-                    None if *rows_left == 0 => self.group = None,
-                    _ => return Err(unreadable("a row group has another number of rows than the footer says")),
+            } else if let Some(group) = &mut self.group {
+                match group.next()? {
+                    Some(batch) => self.decoded.push(batch),
+                    None => self.group = None,
                 }
             } else if let Some(index) = self.groups.next() {
                 self.group = self.open_group(index)?;
@@ -127,31 +105,14 @@ impl ParquetReader {
     }
 
     /// Waits for the memory to decode a row group, unless that is empty.
-    fn open_group(&self, index: usize) -> Result<Option<Group>> {
-        let group = self.metadata.metadata().row_group(index);
-        if group.num_rows() == 0 {
+    fn open_group(&self, index: usize) -> Result<Option<RowGroup>> {
+        if self.metadata.metadata().row_group(index).num_rows() == 0 {
             return Ok(None);
         }
-        let mask = ProjectionMask::roots(self.metadata.parquet_schema(), self.sources.read.iter().copied());
-        let leaves = (0..group.num_columns()).filter(|&leaf| mask.leaf_included(leaf));
-        let chunks = Vec::from_iter(leaves.map(|leaf| group.column(leaf)));
-        let pages = Pages::new(self.file.clone(), &chunks, (memory::limit() / 256).min(8 << 20))?;
-        let bytes = chunks.iter().map(|chunk| pages.memory_for(chunk)).sum::<Result<usize>>()?;
-        let parts = bytes.div_ceil(memory::limit() / 4 / MEMORY_PARTS).min(MEMORY_PARTS);
-        let memory = Handle::current().block_on(MEMORY.acquire_many(parts as u32)).expect("it is never closed");
-
-        let row_bytes = chunks.iter().map(|it| (it.uncompressed_size() / group.num_rows()) as usize);
         let lacking = (0..self.sources.columns.len()).filter(|&place| self.sources.columns[place].0.is_none());
         let added_bytes = self.target.left_out_bytes() + self.sources.constants.row_bytes(&self.target, lacking);
-        let row_bytes =
-            row_bytes.fold(added_bytes + size_of::<u64>() * self.sources.columns.len(), usize::saturating_add);
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), self.metadata.clone());
-        let builder = builder.with_row_groups(vec![index]).with_projection(mask);
-        let batches = builder
-            .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS))
-            .build()
-            .map_err(unreadable)?;
-        Ok(Some(Group { batches, pages, rows_left: group.num_rows(), _memory: memory }))
+        let added_bytes = added_bytes + size_of::<u64>() * self.sources.columns.len();
+        RowGroup::open(self.file.clone(), self.metadata.clone(), index, &self.sources.read, added_bytes).map(Some)
     }
 
     /// The next rows, as the table stores them, but for those that are deleted or skipped.
@@ -251,8 +212,4 @@ fn metadata(file: &OpenFile) -> Result<(ArrowReaderMetadata, FileMetaData)> {
 
 fn at(place: String, error: Error) -> Error {
     error.state.error(format!("{place}: {}", error.message))
-}
-
-fn unreadable(reason: impl std::fmt::Display) -> Error {
-    malformed(format!("it can't be read as Parquet: {reason}"))
 }

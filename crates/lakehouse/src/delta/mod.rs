@@ -42,7 +42,9 @@ pub fn snapshot(storage: Arc<dyn Storage>, folder: &str, version: Option<u64>) -
     });
     let partitioning = partitioning.collect::<Result<Vec<_>>>()?;
 
-    let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).build().map_err(failed)?;
+    // The kernel's transforms would parse each partition's value by its column's present type.
+    let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
+    let scan = scan.build().map_err(failed)?;
     let mut files = Vec::new();
     for batch in scan.scan_metadata(&engine).map_err(failed)? {
         let added = batch.map_err(failed)?.visit_scan_files(Vec::new(), |all: &mut Vec<ScanFile>, file| all.push(file));
@@ -120,21 +122,44 @@ fn kind(given: &DataType, mode: ColumnMappingMode, last_id: &mut i32) -> Kind {
 /// An empty `text` is NULL, except in a column of strings, as Spark and `deltalake` read it.
 fn partition_value(field: &StructField, text: Option<&str>) -> Result<Literal> {
     let primitive = field.data_type().as_primitive_opt().ok_or_else(|| unsupported("a nested partition column"))?;
-    Ok(
-        match primitive.parse_scalar(text.unwrap_or_default()).map_err(|error| SqlState::DATA_EXCEPTION.error(error))? {
-            Scalar::Null(_) if text.is_some() && *primitive == PrimitiveType::String => Literal::Text(String::new()),
-            Scalar::Null(_) => Literal::Null,
-            Scalar::Boolean(value) => Literal::Text(value.to_string()),
-            Scalar::Byte(value) => Literal::Integer(value.into()),
-            Scalar::Short(value) => Literal::Integer(value.into()),
-            Scalar::Integer(value) | Scalar::Date(value) => Literal::Integer(value.into()),
-            Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => Literal::Integer(value),
-            Scalar::Float(value) => Literal::Float(value.into()),
-            Scalar::Double(value) => Literal::Float(value),
-            Scalar::Decimal(value) => Literal::Unscaled(value.bits()),
-            Scalar::String(value) => Literal::Text(value),
-            // Some writers give the bytes as they are, and others as escapes, and nothing tells which.
-            _ => Literal::Unsupported(format!("a partition column of the type {primitive}")),
+    let scalar = match primitive.parse_scalar(text.unwrap_or_default()) {
+        Ok(scalar) => scalar,
+        Err(error) => {
+            return widened(primitive, text.unwrap_or_default()).ok_or_else(|| SqlState::DATA_EXCEPTION.error(error));
+        }
+    };
+    Ok(match scalar {
+        Scalar::Null(_) if text.is_some() && *primitive == PrimitiveType::String => Literal::Text(String::new()),
+        Scalar::Null(_) => Literal::Null,
+        Scalar::Boolean(value) => Literal::Text(value.to_string()),
+        Scalar::Byte(value) => Literal::Integer(value.into()),
+        Scalar::Short(value) => Literal::Integer(value.into()),
+        Scalar::Integer(value) | Scalar::Date(value) => Literal::Integer(value.into()),
+        Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => Literal::Integer(value),
+        Scalar::Float(value) => Literal::Float(value.into()),
+        Scalar::Double(value) => Literal::Float(value),
+        Scalar::Decimal(value) => Literal::Unscaled(value.bits()),
+        Scalar::String(value) => Literal::Text(value),
+        // Some writers give the bytes as they are, and others as escapes, and nothing tells which.
+        _ => Literal::Unsupported(format!("a partition column of the type {primitive}")),
+    })
+}
+
+/// A partition's value that was written before its column was widened to this type. Its `text` has stayed that of the earlier one.
+fn widened(now: &PrimitiveType, text: &str) -> Option<Literal> {
+    const MICROS_PER_DAY: i64 = 86_400_000_000;
+    match now {
+        PrimitiveType::TimestampNtz => match PrimitiveType::Date.parse_scalar(text).ok()? {
+            Scalar::Date(days) => MICROS_PER_DAY.checked_mul(days.into()).map(Literal::Integer),
+            _ => None,
         },
-    )
+        // An integer reads as a decimal without a fraction.
+        PrimitiveType::Decimal(now) => (1..=now.scale()).find_map(|added| {
+            match PrimitiveType::decimal(now.precision() - added, now.scale() - added).ok()?.parse_scalar(text).ok()? {
+                Scalar::Decimal(value) => Some(Literal::Unscaled(value.bits() * 10_i128.pow(added.into()))),
+                _ => None,
+            }
+        }),
+        _ => None,
+    }
 }
