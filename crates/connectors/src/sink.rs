@@ -17,6 +17,7 @@ use seamline_core::{Position, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
 use crate::job::{DOWN, Job, offsets};
+use crate::long_round::outlasting;
 use crate::vault::Vault;
 
 /// For how long a destination can be away, and still be sent only what it has missed.
@@ -120,7 +121,8 @@ async fn send_commits(
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
         snapshot.catalog().upstream_types(&sink)?;
-        if destination.advance(&snapshot, &sink).await? {
+        let retain = |span| retained(job, cluster, id, span);
+        if outlasting(retention, retain, destination.advance(&snapshot, &sink)).await? {
             stored.set(None).await;
             job.report(id, None);
             job.report_lag(id, Some(began), None);
