@@ -1,7 +1,7 @@
 # A broadcast join that falls behind its small side can't catch up
 
 **The problem.** A join of four tables [was seen](analysts-views.md#what-is-left) to broadcast 560,000 UUIDs of a busy table. Six such creations did not end within 50 s, on a crowded machine, where others took 2 to 4 s.
-**Those six were not reproduced,** as their schema was not kept. But a fault with the same symptom was, and it is [still open](../docs/known-issues.md#seen-and-without-a-test). No code changed.
+**Those six were not reproduced,** as their schema was not kept. But a fault with the same symptom was. [The last section](#a-rescan-that-never-gets-shorter) has another, and the cure of both.
 
 All figures are of release builds with 2 workers of 2 threads and 2 GiB, unless they say otherwise. The machine had two to four runnable threads for each core, and the store was on a tmpfs.
 
@@ -61,3 +61,30 @@ The partitioned plan has no such loop, as each partition has only its own change
 | start a new view again with partitioned joins, when its catch-ups keep growing | Not built. It would also spare a view whose upkeep is too dear to be admitted. |
 
 **Wrong guess:** that the hash table no longer fits, as [it once didn't](ready-beside-duckdb.md). With 1 GiB and 20,000 changes a second to all tables, the broadcast `by_country` was ready in 1.4 and 1.7 s.
+
+## A rescan that never gets shorter
+
+A join of 4M wide rows with a table of 5,000, which had five updates a second, once stayed at `live load` for minutes after its scan. We made such a schema: 26 columns, 2 workers of 2 threads and 2 GiB,
+12 standing views, and 50,000 changes a second. These are single runs of 0.33.0 on five cores, beside compilers on the others.
+
+| bytes in a row | the view | seconds to ready |
+| --: | --- | --- |
+| 400 | all columns of the join | 29, of which 8 after the scan |
+| 400 | a hundredth of its rows | 2.4 |
+| 400 | sums that can be taken before the join | 4.1 |
+| 1,100 | a sum over both sides, by the small table's name | scanned in 6; not ready after 50, and 36 core-seconds |
+
+**Wrong guess:** that the small side's backlog grows, as above. It stayed at a few rows. But any change to it has the large side scanned, and a new view has no [local index](local-indexes.md).
+Once the rows no longer fit in memory, that took about 3 core-seconds on each worker, for five changes or for fifty. A view counts as caught up if it is half a second behind, or if its last pass took a quarter of a second. Neither could ever hold.
+
+| option | |
+| --- | --- |
+| give new views local indexes | Not built. It helps neither a computed key nor a worker without room, and not the collapse above. |
+| let a view join although its pass is long | No. Its first epoch would make the others late, and it would then trail. |
+| price rescans at `CREATE` | The planner has no rates of change. |
+| **start again with partitioned joins** | Chosen. A ready view already ends so, in a shadow, and a new one needs none. |
+
+It starts again once its rescans since the scan's end have cost as much as all its other steps, plus half a second, and it is still behind. So it loses at most about one backfill, as a ready view does. The same rule ends the collapse above.
+The last view in the table was then ready after 16 s, on a debug build: 8 to scan, 2 of rescans, and 6 for the second backfill.
+
+Still as they were: pages are sized as if partitions divided a broadcast backlog, large catch-ups go through the bucket, and unfinished views share the time that a pass may take.

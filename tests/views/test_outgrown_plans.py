@@ -79,7 +79,7 @@ def test_a_new_view_whose_rescans_never_catch_up_starts_again_with_partitioned_j
     """Each change to the small table has the large one scanned. A costly key makes that as slow as wide rows do."""
     cluster, key = launch(workers=1, threads=2), "length(repeat(md5(id::text), 200) || id) % 50"
     cluster.sql(
-        "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales SELECT generate_series(1, 500000)",
+        "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales SELECT generate_series(1, 150000)",
         "CREATE TABLE shops (shop int PRIMARY KEY, tier int); INSERT INTO shops SELECT generate_series(0, 49), 0",
     )
     create = (
