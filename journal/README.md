@@ -172,6 +172,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [kafka-sink](kafka-sink.md) | a sink that reads its topic back, in place of fencing |
 | [iceberg-sink](iceberg-sink.md) | position deletes without an index, compaction within each commit, and garbage that is known by its name |
+| [iceberg-sink-readers-and-owners](iceberg-sink-readers-and-owners.md) | snapshots that incremental readers can follow, expiry that races with a tag, and checksums in names |
 | [sink-ownership](sink-ownership.md) | whose topic it is |
 | [sinks](sinks.md) | holding a receiver to its rows: a checksum, audits, and when all is sent again |
 | [partition-boundaries](partition-boundaries.md) | Partitions upstream that come and go between two checks, without statistics or locks |

@@ -5,8 +5,10 @@ One file for each: how it showed, its cause, the fix and its cost, where else th
 "Found by" says who or what first showed the bug (the audit is one that testers made of `ea64f08`, before these fixes); in the entries up to `c140bf4` it was added
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
+- [A CSV file with semicolons or a blank line got an error that didn't name the cause](csv-errors-hid-their-cause.md)
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Debezium update replaced a large value with one that its `before` had made up](debezium-made-up-before.md)
+- [A Debezium update turned a large `bytea` into NULL](debezium-null-for-omitted-bytes.md)
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A JSON sink that was read back turned JSON's null into NULL](json-null-read-back.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
@@ -24,6 +26,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka sink's tombstone deleted a live row whose key was spelt otherwise](kafka-sink-keys-spelt-otherwise.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
+- [A Kafka table rounded the values of a column that was widened upstream](typed-values-rounded.md)
 - [A Kafka table said `running` for a minute after a partition's leader had fallen silent](kafka-leader-fell-silent.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
@@ -66,6 +69,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
+- [A cancel request was lost, or stopped the next statement](cancel-request-lost-or-late.md)
 - [A cancellation passed for a panic](cancellation-passed-for-a-panic.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
@@ -75,6 +79,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A cluster whose commits were always slow refused no new view](slow-commits-passed-for-outages.md)
+- [A column got the values, or the NULLs, of its namesake in another case](names-in-another-case.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
 - [A commit's record that outgrew etcd stopped all commits](record-outgrew-etcd.md)
 - [A connected subscriber got `72000` after its view had trailed for long](subscriber-outlived-by-trailing.md)
@@ -101,6 +106,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
 - [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
 - [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)
+- [A failure undid the fence of a newer Flight stream](fence-undone-by-a-failure.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A few very wide rows were copied three times at once](wide-rows-travelled-loose.md)
@@ -134,6 +140,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A large value turned NULL unless its column was a known type of array](debezium-null-by-column-type.md)
 - [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A load entered `_temporary`, or took a folder's marker for a file](loads-took-the-wrong-files.md)
+- [A load from a westerly session lost live rows to a retention](loaded-instants-expired-early.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lone worker's slow clock lost rows to a retention](lone-slow-clock-lost-rows.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
@@ -149,6 +156,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A new leader deleted nothing for 20 s](new-leader-kept-all-garbage.md)
 - [A new leader deleted objects that a worker was reading](new-leader-deleted-under-a-read.md)
 - [A new leader on a store full of garbage never committed](no-room-for-a-terms-first-commit.md)
+- [A new view with a broadcast join never caught up](new-view-rescanned-for-ever.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer leader upgraded the log if no old worker answered at that instant](upgrade-while-old-workers-were-down.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
@@ -169,7 +177,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read's `string_agg` tripled its memory without asking](unreserved-copies-of-a-concatenation.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A recovery hid a shared `DEFERRABLE` key](deferrable-key-across-a-recovery.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [A recursive view counted as ready before it had its levels](recursive-view-ready-without-its-levels.md)
 - [A recursive view that was refused more levels said for ever that it was getting them](recursion-refused-its-levels.md)
 - [A recursive view whose rows doubled without a join of many to many gave a wrong count, or took a worker down](recursion-weights-wrapped.md)
 - [A recursive view's subscribers were ended by its replacement, or by a jump in its depth](recursion-replaced-without-its-levels.md)
@@ -188,6 +198,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention guessed the zone of local times, and deleted live rows](retention-guessed-the-zone.md)
+- [A retention switched off the check for Debezium's made-up keys](made-up-key-of-a-partial-table.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A reused id was misread while the registry was down or slow](registry-trusted-while-down.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
@@ -219,8 +230,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink stayed down when rows exchanged unique values, or a cascade would take rows that stay](sink-held-by-a-unique-index.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
+- [A sink whose write of all rows took over ten minutes began it again for ever](sink-rewrote-for-ever.md)
 - [A sink's replaced worker sent later commits than its successor](replaced-sink-sent-later-commits.md)
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
+- [A slow machine dated rows early once its coordinator had taken over](slow-leader-dated-rows-early.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
 - [A slowdown near capacity made the oldest views late](slowdown-near-capacity-hit-the-oldest.md)
@@ -320,10 +333,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [After tables were swapped back, the older Flight token won](token-after-a-swap-back.md)
 - [After views were shed, epochs grew to 2.5 s](shedding-inflated-quotas.md)
-- [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
+- [An Iceberg sink copied a flipped bit, and overlooked a lost file](iceberg-sink-copied-damage.md)
+- [An Iceberg sink deleted what it was told to keep](iceberg-sink-deleted-what-it-was-told-to-keep.md)
 - [An Iceberg sink ignored others' rules for its table's files](iceberg-sink-upkeep.md)
+- [An Iceberg sink never committed to a sorted table that it had taken over](iceberg-sink-could-not-take-a-sorted-table.md)
 - [An Iceberg sink wrote all rows to delete one of two with the same key](iceberg-sink-rewrote-for-a-shared-key.md)
 - [An Iceberg sink's first expiry would stop it on older Java catalogs](iceberg-sink-expiry-refused.md)
+- [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An alias with a path gave NULL](kafka-alias-with-a-path.md)
@@ -396,6 +412,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [In a flood, a pause or a `DROP` waited for two data epochs](drop-waited-for-two-epochs.md)
 - [In an overload, views returned out of rank, and a new one waited for minutes](overload-kept-no-order.md)
+- [Incremental readers of an Iceberg sink missed inserted rows](iceberg-sink-hid-inserts-from-incremental-readers.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
@@ -430,6 +447,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One machine's clock hid a lost tombstone](one-clock-hid-a-tombstone.md)
+- [One machine's fast clock reached a sound worker's writes during a drain](fast-machine-during-a-drain.md)
 - [One node that restarted with a newer binary stopped the running cluster](newer-node-upgraded-the-log.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
@@ -438,11 +456,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
+- [One unreadable snapshot ended all of an Iceberg sink's deletions](iceberg-sink-stopped-deleting.md)
 - [One user could fill the catalog, or take nodes past their memory](one-user-used-up-the-leader.md)
 - [One user could take a group's grants, another's replacement, or a table's numbers](one-user-took-from-others.md)
 - [One view that was shed had every new view refused](shed-view-refused-new-ones.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
+- [Other rows under an old Flight offset passed for a repeat, and a true repeat was refused](digest-of-another-form.md)
 - [Others could reach uncommitted and temporary rows](staging-tables-had-names.md)
+- [Overlapping changes of a retention brought the old one back](overlapping-changes-of-a-retention.md)
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
@@ -458,8 +479,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
 - [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)
 - [Serializable strings had torn reads and write skew](strings-were-not-isolated.md)
+- [Serializable transactions committed write skew through a view that had become unreadable](write-skew-through-an-unreadable-view.md)
 - [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)
+- [Sinks sent withheld columns, and stopped for columns that they did not send](sinks-checked-the-wrong-columns.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some functions lost their arguments' collation](functions-lost-a-collation.md)
@@ -541,19 +564,26 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Without either copy of a manifest, not even a `DROP` got through](lost-manifest-stopped-drops.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
+- [`57P03` asked for a retry after a part of the request had been committed](retry-code-after-a-committed-part.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
 - [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
 - [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
+- [`COPY` called a Delta Lake table damaged if a partition column had been widened](copy-refused-a-widened-partition-column.md)
 - [`COPY` could misread CSV beneath a partition's folder](csv-in-partitions-misread.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`COPY` loaded an Iceberg metadata file that was later than the folder's hint](copy-ignored-the-version-hint.md)
 - [`COPY` loaded the dead files of Delta Lake and Iceberg tables](copy-loaded-dead-files.md)
+- [`COPY` loaded the files that Spark had not committed](copy-loaded-sparks-uncommitted-files.md)
+- [`COPY` of an Iceberg folder could load an uncommitted or an old snapshot](copy-guessed-an-iceberg-folders-metadata.md)
+- [`COPY` refused a Parquet file with many columns](copy-refused-wide-parquet.md)
+- [`COPY` shifted the dates in Spark's legacy calendar](copy-shifted-julian-dates.md)
 - [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
+- [`DECLARE` and `FETCH` failed in one query string](cursor-in-a-string.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
@@ -573,16 +603,17 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`lag_seconds` was lower than the age of a missing row](lag-that-was-too-low.md)
+- [`pg_dump --table` and `pg_dump -Fc` failed](pg-dump-of-one-table.md)
 - [`rebuild-log` and `restore` refused the certificates of `deploy/`](commands-refused-the-nodes-certificates.md)
 - [`rebuild-log` let a paused site serve old rows, if the new log had the old one's address](paused-site-at-the-same-address.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`rebuild-log` took a copy for the original, and refused stores that it could have mended](store-behind-its-log.md)
 - [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
 - [`seamline up` failed beneath a folder that it may not list](parent-that-cannot-be-listed.md)
-- [`pg_dump --table` and `pg_dump -Fc` failed](pg-dump-of-one-table.md)
+- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)
 - [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
+- [`truncated_at` brought back the rows of an incremental snapshot](truncated-at-kept-a-snapshot.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
-- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)
