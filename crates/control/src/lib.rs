@@ -3,6 +3,10 @@
 //! A [`Leader`] runs one generation after another. Each starts from the last commit with a fixed set of workers, and
 //! ends when that set has to change. So recovery, joining and draining are one mechanism; the last two merely commit
 //! first. Time decides only *when* things happen. *Whether* they count is up to the commit log.
+//!
+//! > A [step](Leader::step) costs at most in proportion to the workers, the views, or what its event has changed.
+//!
+//! Work that is larger is spread over steps, and its shell reads the nodes' messages between those.
 
 pub mod message;
 
@@ -11,12 +15,14 @@ mod catalog;
 mod garbage;
 mod leader;
 mod load;
+mod reports;
 #[cfg(test)]
 mod scenarios;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
+use seamline_core::catalog::Definition;
 use seamline_core::clock::{RetentionClock, Uptime};
 use seamline_core::{
     Catalog, Commit, Epoch, Extent, Generation, LargestWorkers, Lineage, Member, ObjectName, Ownership, RelationId,
@@ -113,6 +119,8 @@ pub enum Event {
     Reserve(bool),
     /// What is amiss in the leader's own requests to the store and the log, if anything.
     Symptom(Option<message::Suspicion>),
+    /// These definitions bring the views of an earlier release into line with this one. It comes before the first [`Self::Raised`].
+    Replanned(Vec<Definition>),
     /// The log has taken an [`Action::Raise`].
     Raised,
     /// The log has taken an [`Action::Publish`].

@@ -11,6 +11,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use seamline_control::{Action, Event, Leader, Now};
 use seamline_core::clock::MachineUptime;
 use seamline_core::{Barrier, EpochReport, Generation, Partition};
 use seamline_dataflow::Dataflow;
@@ -61,6 +62,8 @@ pub struct Hooks {
     pub observer: Option<Observer>,
     /// Is shown the partitions of which the worker is the second home in each generation.
     pub second_home_observer: Option<SecondHomeObserver>,
+    /// Takes each of a leader's steps in its stead, and says how long that is to take on the virtual clock.
+    pub leader_charge: Option<LeaderCharge>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
     /// Has frames go by way of relays even in a small cluster, and take shortcuts even if they are small. All nodes must agree on it.
@@ -75,7 +78,22 @@ pub type Observer = Arc<dyn Fn(Generation, &Barrier, &Dataflow, &EpochReport) + 
 /// See [`Hooks::second_home_observer`].
 pub type SecondHomeObserver = Arc<dyn Fn(Generation, &[Partition]) + Send + Sync>;
 
+/// See [`Hooks::leader_charge`].
+pub type LeaderCharge = Arc<dyn Fn(&mut Leader, Now, Event) -> (Vec<Action>, Duration) + Send + Sync>;
+
 impl Hooks {
+    /// Has the `leader` take a step. Timers count whole milliseconds, so the rest of its charge is left as a `debt`.
+    async fn step(&self, leader: &mut Leader, (now, event): (Now, Event), debt: &mut Duration) -> Vec<Action> {
+        let Some(charge) = &self.leader_charge else { return leader.step(now, event) };
+        let (actions, time) = charge(leader, now, event);
+        let due = Duration::from_millis((*debt + time).as_millis() as u64);
+        *debt = *debt + time - due;
+        if !due.is_zero() {
+            tokio::time::sleep(due).await;
+        }
+        actions
+    }
+
     fn slots(&self, usual: usize) -> usize {
         if self.one_slot_queues { 1 } else { usual }
     }

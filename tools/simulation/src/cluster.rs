@@ -18,7 +18,7 @@ use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
-use crate::{clock, dice};
+use crate::{charge, clock, dice};
 
 /// How often a file in each running worker's disk cache is damaged.
 const DAMAGE_EVERY: Duration = Duration::from_millis(300);
@@ -249,6 +249,7 @@ impl Cluster {
             second_home_observer: Some(Arc::new(move |generation, partitions| {
                 world.audit().placement.second_home_named(name, generation, partitions)
             })),
+            leader_charge: Some(charge::of(process.node)),
             one_slot_queues: shape.one_slot_queues,
             relays_among_few: self.has_relays(),
             times_small_frames: self.times_small_frames,

@@ -24,10 +24,13 @@
 //! In the seeds in [`LIMITED`], all work takes a little processor time, and views now and then get a `view_cpu_limit`.
 //! Those in [`PAGED`] have larger tables, and workers with a disk cache and hardly any memory, which store blocks in pages.
 //!
+//! In all seeds, the leader is [charged](charge) for its steps.
+//!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
 mod audit;
 mod causes;
+mod charge;
 mod clients;
 mod clock;
 mod cluster;

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use seamline_core::BuildProgress;
+use crate::reports::Progress;
 
 /// How far back the recent speed is measured.
 const RECENT: Duration = Duration::from_secs(5);
@@ -36,15 +36,9 @@ pub(super) struct Eta {
 
 impl Eta {
     /// Takes all workers' reports of an epoch that ended `elapsed` after the last. A data epoch now takes `data_epoch_took`.
-    pub fn observe(
-        &mut self,
-        [elapsed, data_epoch_took]: [Duration; 2],
-        rate_limit: Option<u64>,
-        parts: &[&BuildProgress],
-    ) {
-        let fraction = |(done, all): (u64, u64)| if all == 0 { 1.0 } else { done as f64 / all as f64 };
-        let done = parts.iter().map(|part| fraction(part.stage_rows)).fold(1.0, f64::min);
-        let stage_and_limit = Some((parts[0].stage, rate_limit));
+    pub fn observe(&mut self, [elapsed, data_epoch_took]: [Duration; 2], rate_limit: Option<u64>, progress: &Progress) {
+        let (done, whole) = (progress.least_scanned, &progress.whole);
+        let stage_and_limit = Some((whole.stage, rate_limit));
         // A recovery takes progress back. And the first progress comes only after a shipment's delay.
         if self.stage_and_limit != stage_and_limit || done < self.done || self.done == 0.0 {
             *self = Self { stage_and_limit, done, ..Self::default() };
@@ -54,17 +48,15 @@ impl Eta {
         let kept = (-elapsed.div_duration_f64(RECENT)).exp();
         self.recent = (self.recent.0 * kept + gained, self.recent.1 * kept + seconds);
         self.overall = (self.overall.0 + gained, self.overall.1 + seconds);
-        self.waits =
-            (data_epoch_took * DATA_EPOCHS_PER_STAGE * parts[0].stages.saturating_sub(parts[0].stage)).as_secs_f64();
+        self.waits = (data_epoch_took * DATA_EPOCHS_PER_STAGE * whole.stages.saturating_sub(whole.stage)).as_secs_f64();
 
-        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
-        let left = sum(|part| part.stage_rows.1.saturating_sub(part.stage_rows.0));
+        let left = whole.stage_rows.1.saturating_sub(whole.stage_rows.0);
         // A rate limit holds back only the scans of upstream, so beside those the rest takes next to no time.
         let later = match rate_limit {
-            Some(_) => sum(|part| part.rows_total.saturating_sub(part.rows_scanned)).saturating_sub(left),
-            None => sum(|part| part.later_rows),
+            Some(_) => whole.rows_total.saturating_sub(whole.rows_scanned).saturating_sub(left),
+            None => whole.later_rows,
         };
-        self.is_most_of_the_work = 4 * later <= left && parts.iter().all(|part| !part.is_behind);
+        self.is_most_of_the_work = later <= left / 4 && !whole.is_behind;
     }
 
     /// The estimate, if it can be trusted. The caller knows whether other backfills share the threads.

@@ -4,6 +4,7 @@
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
 mod eta;
+pub(crate) mod queue;
 mod space;
 pub(crate) mod stage_ends;
 
@@ -12,48 +13,20 @@ use std::time::Duration;
 
 use seamline_core::catalog::{Cause, Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, Overrun, RelationId, SqlState, Trailing};
+use seamline_core::{Catalog, Error, Overrun, RelationId, SqlState, Trailing};
 
 use self::eta::Eta;
 use self::space::FreeSpace;
-use crate::catalog::{indexes, seeds};
+use crate::catalog::indexes;
 use crate::load::admission::{Admission, Entrant};
 use crate::load::headway::Headway;
 use crate::load::owners::Owners;
 use crate::load::waits::{self, Obstacle, Wait};
 use crate::load::{DataEpoch, Load};
+use crate::reports::{Progress, Reports};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
-
-/// Starts the first queued view that has all it waits for. One at a time, as the next may share what it
-/// builds. A queued view whose upstream has failed fails too, and is queued again when that does.
-pub(crate) fn dequeue(catalog: &Catalog, trailing: &BTreeSet<RelationId>) -> Vec<Definition> {
-    let next = |(id, view): (RelationId, &View)| {
-        let failed =
-            || view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).find(|it| it.failure().is_some());
-        let state = match &view.state {
-            ViewState::Queued => match failed() {
-                Some(failed) => ViewState::Failed(
-                    SqlState::NOT_READY.error(format!("it reads \"{}\", which has failed", failed.name)),
-                ),
-                None => return (!must_wait(catalog, trailing, view)).then(|| indexes::start(catalog, id, view)),
-            },
-            ViewState::Failed(error) if error.state == SqlState::NOT_READY && failed().is_none() => ViewState::Queued,
-            _ => return None,
-        };
-        Some(vec![Definition::SetState(id, state)])
-    };
-    catalog.views().find_map(next).unwrap_or_default()
-}
-
-/// Whether a queued view waits for a relation or an index that it is to read.
-fn must_wait(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
-    let is_missing = |id| trailing.contains(&id) || catalog.get(id).is_some_and(|upstream| !upstream.is_ready());
-    view.plan.upstream().into_iter().any(is_missing)
-        || view.plan.upstream().into_iter().chain(view.donors()).any(|id| seeds::is_seeded(catalog, id))
-        || indexes::awaits(catalog, trailing, view)
-}
 
 /// Deals with views whose work has met an error that would recur. Each fails, but a ready one that met damage is first
 /// built anew, as a backfill needs none of its old state. Damage may lie in an index, so those that it shares are too.
@@ -76,7 +49,7 @@ fn fail_or_requeue(
         harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).chain(outdated).collect();
     let views = catalog.in_dependency_order().into_iter().filter_map(|(id, relation)| Some((id, relation.view()?)));
     for (id, view) in views.filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
-        let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
+        let is_reached = view.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
         match stuck.get(&id) {
             Some(error) if !is_harmed(id, view) => states.insert(id, ViewState::Failed(error.clone())),
@@ -177,16 +150,16 @@ struct Build {
 
 impl Build {
     /// Takes all workers' reports of a view that is backfilling. Returns whether its scan has moved on.
-    fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, parts: &[&BuildProgress]) -> bool {
-        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
-        let has_moved = self.headway.note_scan(stage, sum(|part| part.stage_rows.0));
+    fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, progress: &Progress) -> bool {
+        let whole = &progress.whole;
+        let has_moved = self.headway.note_scan(stage, whole.stage_rows.0);
         if has_moved || self.wait.obstacle.is_none() && view.rate_limit.is_some() {
             self.wait.restart();
         }
-        self.rows_scanned = sum(|part| part.rows_scanned);
-        self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
+        self.rows_scanned = whole.rows_scanned;
+        self.rows_total = whole.rows_total.max(self.rows_scanned);
         (self.stage, self.is_new) = (stage, true);
-        self.eta.observe([conditions.elapsed, conditions.data_epoch_took], view.rate_limit, parts);
+        self.eta.observe([conditions.elapsed, conditions.data_epoch_took], view.rate_limit, progress);
         has_moved
     }
 }
@@ -201,54 +174,50 @@ impl Builds {
         conditions: Conditions,
         catalog: &Catalog,
         trailing: &BTreeSet<RelationId>,
-        reports: &[EpochReport],
+        reports: &Reports,
         begin_trial: impl FnOnce(&[Entrant]) -> bool,
     ) -> Steps {
-        let mut by_view: BTreeMap<_, Vec<&BuildProgress>> = BTreeMap::new();
-        for part in reports.iter().flat_map(|report| &report.builds) {
-            by_view.entry(part.view).or_default().push(part);
-        }
-        let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
-        let stored_bytes = by_view.values().flatten().map(|part| part.stored_bytes).sum();
+        let store_free_bytes = reports.workers.iter().filter_map(|report| report.store_free_bytes).min();
+        let stored_bytes = reports.builds.values().map(|progress| progress.whole.stored_bytes).sum();
         let store_free_bytes = store_free_bytes.map(|free| self.free_space.observe(conditions.now, free, stored_bytes));
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
         let times = (conditions.elapsed, conditions.data_epoch.map(|epoch| epoch.period));
         steps.shed.extend(self.owners.observe(times, reports, (catalog, trailing)));
         let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut refusals = Vec::new();
-        for (id, parts) in by_view {
+        let (mut refusals, superseded) = (Vec::new(), BTreeSet::from_iter(catalog.superseded()));
+        for (&id, progress @ Progress { whole, .. }) in &reports.builds {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
             let (stage, is_ready) = match view.state {
                 ViewState::Backfilling { stage } => (stage, false),
-                ViewState::Ready { .. } if trailing.contains(&id) => (parts[0].stage, true),
+                ViewState::Ready { .. } if trailing.contains(&id) => (whole.stage, true),
                 _ => continue,
             };
-            let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
-            let is_last = stage + 1 == parts[0].stages;
+            let is_done = progress.part_count == reports.workers.len() && whole.stage == stage && whole.stage_done;
+            let is_last = stage + 1 == whole.stages;
             let stays_out = |upstream| {
                 trailing.contains(&upstream) && !steps.rejoining.contains(&upstream) || steps.shed.contains(&upstream)
             };
             let build = self.builds.entry(id).or_default();
-            let hopeless = waits::hopeless(&parts, store_free_bytes.filter(|_| !is_ready));
-            let was_shed = parts[0].overrun == Some(Overrun::Overload);
-            let awaits_upstream = is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out);
-            let is_behind = parts.iter().any(|part| part.is_behind);
+            let hopeless = waits::hopeless(whole, store_free_bytes.filter(|_| !is_ready));
+            let was_shed = whole.overrun == Some(Overrun::Overload);
+            let awaits_upstream = is_last && view.upstream().into_iter().chain(view.shared()).any(stays_out);
+            let is_behind = whole.is_behind;
             let is_paused = view.rate_limit == Some(0);
             let obstacle = match () {
                 () if awaits_upstream => Some(Obstacle::Upstream),
                 () if was_shed || !is_ready && !is_paused && self.load.is_full() => Some(Obstacle::NoRoom),
-                () if parts.iter().any(|part| part.awaits_uploads) => Some(Obstacle::Uploads),
+                () if whole.awaits_uploads => Some(Obstacle::Uploads),
                 () if is_behind && conditions.is_disturbed => Some(Obstacle::Faults),
                 () => is_behind.then_some(Obstacle::Behind),
             };
             build.wait.obstacle = obstacle;
-            if !is_ready && build.advance(conditions, view, stage, &parts) && view.rate_limit.is_none() {
+            if !is_ready && build.advance(conditions, view, stage, progress) && view.rate_limit.is_none() {
                 self.last_scan = Some((id, conditions.now));
             }
             build.is_rebuild |= view.is_being_repaired;
             let is_new = build.is_new && !build.is_rebuild;
-            let waiting_rows = if is_done { 0 } else { parts.iter().map(|part| part.waiting_rows).sum() };
+            let waiting_rows = if is_done { 0 } else { whole.waiting_rows };
             // A view that fails its trials has caught up before each, and is none the nearer for it.
             if build.headway.note_backlog(conditions.elapsed, waiting_rows) && is_new && is_behind && !was_shed {
                 build.wait.note_gain();
@@ -256,13 +225,13 @@ impl Builds {
             // Whether it can keep up shows only once the other backfills leave it time.
             let competes = |(other, at)| other != id && conditions.now < at + waits::COMPETES_FOR;
             // No backpressure spares it further bulk changes through a shared slot. That is an overload, and not its fault.
-            let is_flooded = parts[0].overrun == Some(Overrun::BulkChange)
+            let is_flooded = whole.overrun == Some(Overrun::BulkChange)
                 && build.wait.is_flooded(waiting_rows)
                 && catalog.with_all_upstream(id).into_iter().any(|table| catalog.shares_its_slot(table));
             let is_over_limit = self.owners.over_limit.contains(&id);
             let is_excused = match obstacle {
                 _ if is_flooded && !is_new => true,
-                _ if parts[0].overrun == Some(Overrun::OwnerLimit) || is_over_limit => true,
+                _ if whole.overrun == Some(Overrun::OwnerLimit) || is_over_limit => true,
                 // It fails with its upstream, if at all, and then comes back with it.
                 _ if !is_new => build.is_rebuild || awaits_upstream || was_shed || self.load.is_full(),
                 None => !is_ready,
@@ -280,7 +249,7 @@ impl Builds {
                 true => build.wait.add(conditions.elapsed, is_new, is_excused),
                 false => {}
             }
-            let hopeless = hopeless.filter(|_| !catalog.superseded().any(|view| view == id));
+            let hopeless = hopeless.filter(|_| !superseded.contains(&id));
             let needs_time = is_behind && !self.load.is_negligible(waiting_rows);
             // The room that such a shadow would wait for is what it is to make.
             let is_overloaded = self.load.overloaded_for().is_some();
@@ -294,7 +263,7 @@ impl Builds {
                 hopeless.or(overload.map(|_| waits::overloaded())).or(build.wait.refusal(is_new, !is_ready))
             {
                 build.wait = Wait::default();
-                let is_workers = error.state == SqlState::REFUSED && parts.iter().any(|part| part.hopeless.is_some());
+                let is_workers = error.state == SqlState::REFUSED && whole.hopeless.is_some();
                 if is_workers && !is_new && catalog.get(id).is_some_and(|view| view.is_named()) {
                     refusals.push(Definition::NoteRefusal(id, conditions.least_memory_bytes));
                 }
@@ -314,10 +283,10 @@ impl Builds {
             } else {
                 let ready = Definition::SetState(id, ViewState::Ready { rows_scanned: build.rows_scanned });
                 let definitions =
-                    (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, &parts).into_iter().chain([ready])));
+                    (!is_ready).then(|| Vec::from_iter(indexes::measure(id, view, whole).into_iter().chain([ready])));
                 let needs_room = is_new && !view.has_had_capacity();
                 let is_judged = needs_room && !is_relief && conditions.keeps_reserve && !self.load.is_quiet();
-                if is_judged && !self.admission.admit_at_once(&mut self.load, id, &parts) {
+                if is_judged && !self.admission.admit_at_once(&mut self.load, id, whole) {
                     entering.push((id, self.admission.entrant(id, is_ready), definitions));
                 } else {
                     build.wait.attempt(conditions.now, !is_ready);
@@ -349,7 +318,7 @@ impl Builds {
         conditions: Conditions,
         catalog: &Catalog,
         trailing: &BTreeSet<RelationId>,
-        reports: &[EpochReport],
+        reports: &Reports,
     ) -> Vec<RelationId> {
         if conditions.is_first {
             self.admission.cancel_trial();

@@ -9,7 +9,9 @@
 use std::collections::BTreeMap;
 
 use seamline_core::catalog::{Definition, ViewState};
-use seamline_core::{EpochReport, RelationId};
+use seamline_core::{BuildProgress, RelationId};
+
+use crate::reports::Reports;
 
 /// What is known of the stages since the last barrier.
 #[derive(Default)]
@@ -29,12 +31,12 @@ struct Stage {
 
 impl StageEnds {
     /// Takes all `reports` of the last barrier's epoch.
-    pub(crate) fn observe(&mut self, reports: &[EpochReport]) {
-        for part in reports.iter().flat_map(|report| &report.builds).filter(|part| !part.stage_done) {
-            let next = Some(part.stage + 1).filter(|&next| next < part.stages);
-            let stage = self.unfinished.entry(part.view).or_insert(Stage { next, awaited: 0 });
+    pub(crate) fn observe(&mut self, reports: &Reports) {
+        for (&view, progress) in reports.builds.iter().filter(|(_, progress)| progress.unfinished_count > 0) {
+            let BuildProgress { stage, stages, overrun, .. } = progress.whole;
             // The readers of a trailing view are waiting, and its flows feed each other only at barriers.
-            stage.awaited = if part.overrun.is_some() { 1 } else { stage.awaited + 1 };
+            let awaited = if overrun.is_some() { 1 } else { progress.unfinished_count };
+            self.unfinished.insert(view, Stage { next: Some(stage + 1).filter(|&next| next < stages), awaited });
         }
     }
 

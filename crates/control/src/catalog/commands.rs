@@ -272,9 +272,10 @@ pub(crate) fn swap(
 ) -> Vec<Definition> {
     let ready = catalog.iter().filter(|(id, view)| view.is_ready() && is_whole(*id));
     let pairs = ready.filter_map(|(new, view)| Some((new, view.view()?.replaces?)));
+    let replacements = shadows::Replacements::of(catalog, trailing);
     let swap = |(new, old)| {
         if catalog.get(new).and_then(|it| it.view()).is_some_and(|view| view.inherited_key.is_some()) {
-            return shadows::swap(catalog, trailing, (old, new), &is_whole);
+            return replacements.swap((old, new), &is_whole);
         }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
         let inherited = access::inherit(catalog, old, new, catalog.get(new).expect("just listed"));

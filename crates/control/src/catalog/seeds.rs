@@ -10,9 +10,10 @@ use seamline_core::{Catalog, RelationId};
 /// It must be called for every barrier, while no epoch runs. `trailing` is as of the last epoch, and `pending` are the
 /// definitions that the barrier has so far, which `catalog` includes. A view is thus never restarted once it has been readable.
 pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pending: &[Definition]) -> Vec<Definition> {
+    let changing = pending.iter().filter_map(|it| if let Definition::SetState(id, _) = it { Some(*id) } else { None });
+    let changing = BTreeSet::from_iter(changing);
     let is_in_epochs = |id: RelationId| {
-        let is_changing = pending.iter().any(|it| matches!(it, Definition::SetState(other, _) if *other == id));
-        catalog.get(id).is_some_and(|it| it.is_ready()) && !trailing.contains(&id) && !is_changing
+        catalog.get(id).is_some_and(|it| it.is_ready()) && !trailing.contains(&id) && !changing.contains(&id)
     };
     let release = |(id, view): (RelationId, &View)| match () {
         () if is_in_epochs(id) => vec![Definition::Unseed(id)],

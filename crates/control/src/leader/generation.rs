@@ -20,6 +20,7 @@ use seamline_core::{
     SqlState, Trailing, Trial, Upload, WorkerIndex,
 };
 
+use crate::builds::queue::{MAX_DEQUEUED, dequeue};
 use crate::builds::stage_ends::StageEnds;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes, new_readers, seeds, shadows, validate};
@@ -32,10 +33,14 @@ use crate::leader::stall::Awaited;
 use crate::load::admission::Entrant;
 use crate::load::{DataEpoch, MAX_PERIOD};
 use crate::message::{FromLeader, Need, Start, StoreWait, Ticket};
+use crate::reports::{Reports, Tally};
 use crate::{Action, Holdings, LinkId, Now, PROMISED_STALENESS, Proposal, Settings};
 
 /// An epoch that has run for this long is given up for a drop, as it may be waiting for the rows of what is to be dropped.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
+
+/// The most replacements that one barrier swaps in. Each takes a pass over the catalog, on every node.
+const MAX_SWAPS: usize = 4;
 
 /// Who asked something.
 pub(crate) type Asker = (LinkId, Ticket);
@@ -123,6 +128,9 @@ pub(crate) struct LiveGeneration {
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
+    /// How many more views that barrier may [dequeue], and how many more replacements it may swap in.
+    dequeues_left: usize,
+    swaps_left: usize,
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
@@ -146,7 +154,7 @@ pub(crate) struct LiveGeneration {
     protection: bool,
     course: Course,
     /// Those of the epoch that is running.
-    reports: BTreeMap<WorkerIndex, EpochReport>,
+    reports: Tally,
     uncommitted: Uncommitted,
     /// Oldest first.
     committing: VecDeque<Committing>,
@@ -199,9 +207,11 @@ impl LiveGeneration {
             links,
             catalog,
             definitions: Vec::new(),
+            dequeues_left: MAX_DEQUEUED,
+            swaps_left: MAX_SWAPS,
             course: Course::Open,
             recovery: Recovery::default(),
-            reports: BTreeMap::new(),
+            reports: Tally::default(),
             committing: VecDeque::new(),
             congested: false,
             is_full: false,
@@ -246,8 +256,11 @@ impl LiveGeneration {
 
     /// The earliest that the next barrier may go. The first, which only puts the ownership on record, waits for nothing.
     fn not_before(&self) -> Duration {
-        let is_first = self.next_epoch() == self.terms.epoch().next();
-        self.recovery.awaits_producers_until().filter(|_| !is_first).unwrap_or_default()
+        self.recovery.awaits_producers_until().filter(|_| !self.is_first_barrier_next()).unwrap_or_default()
+    }
+
+    pub(crate) fn is_first_barrier_next(&self) -> bool {
+        self.next_epoch() == self.terms.epoch().next()
     }
 
     /// Since when the log has had a commit to decide.
@@ -266,9 +279,7 @@ impl LiveGeneration {
             (Some(it), _) if running.is_none_or(|(epoch, _)| epoch > it.epoch) => {
                 Some((it.awaited_since, Awaited::Uploads(all_but(&|worker| it.uploads.contains_key(worker)))))
             }
-            (_, running) => {
-                running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.contains_key(worker)))))
-            }
+            (_, running) => running.map(|(_, at)| (at, Awaited::Epoch(all_but(&|worker| self.reports.has(*worker))))),
         }
     }
 
@@ -514,7 +525,7 @@ impl LiveGeneration {
                 definitions = indexes::sweep(&self.catalog);
             }
             if definitions.is_empty() {
-                definitions = builds::dequeue(&self.catalog, &self.trailing);
+                definitions = dequeue(&self.catalog, &self.trailing, &mut self.dequeues_left);
             }
         }
     }
@@ -533,7 +544,7 @@ impl LiveGeneration {
     /// Lets those replacements and shadows take their places, unless they trail by now. No epoch may be running, as a view
     /// can begin to trail in any.
     fn swap_in(&mut self) {
-        loop {
+        while self.swaps_left > 0 && !self.whole_replacements.is_empty() {
             let is_whole = |id| self.whole_replacements.contains(&id) && !self.trailing.contains(&id);
             let mut swaps = commands::swap(&self.catalog, &self.trailing, is_whole);
             if swaps.is_empty() {
@@ -548,6 +559,7 @@ impl LiveGeneration {
             let readers = new_readers::note(&self.catalog, &swaps, self.cadence.next_epoch());
             self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps, readers].concat());
             self.ask(Need::Commit, self.cadence.next_epoch());
+            self.swaps_left -= 1;
         }
     }
 
@@ -593,12 +605,9 @@ impl LiveGeneration {
             }
         }
 
-        self.reports.insert(worker, report);
-        if self.reports.len() < self.links.len() {
-            return;
-        }
-        let reports = Vec::from_iter(take(&mut self.reports).into_values());
-        self.finish_prepared(&reports);
+        let Some(all) = self.reports.add(worker, report, self.links.len()) else { return };
+        let reports = &all.workers;
+        self.finish_prepared(reports);
         self.congested = reports.iter().any(EpochReport::is_congested);
         let busy = reports.iter().map(|report| report.processor_time / reports.len() as u32).sum();
         let (took, data_epoch) = self.cadence.finished(now, busy);
@@ -607,7 +616,7 @@ impl LiveGeneration {
             if !self.recovery.has_taken_data() {
                 self.cadence.ask(Need::Commit, epoch);
             }
-            self.recovery.observe(took, data_epoch.period, &reports);
+            self.recovery.observe(took, data_epoch.period, reports);
         }
         let covering = self.committing.back_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
@@ -621,21 +630,15 @@ impl LiveGeneration {
 
         // Handovers and recoveries fill caches between data epochs, over the links that those use.
         let is_warming = self.is_handing_over || self.recovery.is_recent(now);
-        self.cadence.needs_gaps = is_warming || !reports[0].builds.is_empty() || !self.definitions.is_empty();
-        self.advance_views(now, data_epoch, &reports, builds);
-        self.stage_ends.observe(&reports);
+        self.cadence.needs_gaps = is_warming || !all.builds.is_empty() || !self.definitions.is_empty();
+        self.advance_views(now, data_epoch, &all, builds);
+        self.stage_ends.observe(&all);
         self.end_stages();
     }
 
     /// Decides what follows for the views from all `reports` of an epoch. No other is running, so they are current.
-    fn advance_views(
-        &mut self,
-        now: Duration,
-        data_epoch: Option<DataEpoch>,
-        reports: &[EpochReport],
-        builds: &mut Builds,
-    ) {
-        let in_background = || reports[0].builds.iter();
+    fn advance_views(&mut self, now: Duration, data_epoch: Option<DataEpoch>, reports: &Reports, builds: &mut Builds) {
+        let in_background = || reports.builds.values().map(|progress| &progress.whole);
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let usual_gap = builds.load.usual_gap();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER.max(usual_gap));
@@ -647,7 +650,7 @@ impl LiveGeneration {
                 .is_some_and(|it| it.epoch.next() < self.next_epoch() && now > it.barrier_at.elapsed + usual_gap);
         let (data_epoch_took, counts) = (self.cadence.data_epoch_took, self.protection && !is_outage);
         self.unsound = in_background().map(|part| part.view).collect();
-        self.unsound.extend(reports.iter().flat_map(|report| &report.failing));
+        self.unsound.extend(reports.workers.iter().flat_map(|report| &report.failing));
         self.define(shadows::observe(&self.catalog, &self.trailing, reports, |view| builds.is_new(view)));
         let (is_first, keeps_reserve) =
             (self.cadence.next_epoch() == self.terms.epoch().next().next(), self.protection);
@@ -683,8 +686,10 @@ impl LiveGeneration {
             self.cadence.commit_verdict();
         }
         (self.rejoining, self.shed) = (rejoining, shed);
-        self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });
-        self.define(shadows::follow_replacement(&self.catalog, &self.trailing));
+        self.define(definitions);
+        let dequeued = dequeue(&self.catalog, &self.trailing, &mut self.dequeues_left);
+        self.define(dequeued);
+        self.define(shadows::Replacements::of(&self.catalog, &self.trailing).follow());
         if self.may_settle {
             self.define(indexes::settle(
                 &self.catalog,
@@ -873,7 +878,7 @@ impl LiveGeneration {
             Definition::SetState(view, ViewState::Backfilling { stage: 0 }) => Some(view),
             _ => None,
         }));
-        self.stage_ends = StageEnds::default();
+        (self.stage_ends, self.dequeues_left, self.swaps_left) = (StageEnds::default(), MAX_DEQUEUED, MAX_SWAPS);
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
         let barrier = Barrier {

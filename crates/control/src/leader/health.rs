@@ -71,10 +71,15 @@ struct Failure {
 }
 
 impl Inquiry {
-    /// The time that `worker` gets for a probe.
-    fn timeout(&self, worker: LinkId) -> Duration {
-        let others = self.passes.iter().filter(|(other, _)| **other != worker).map(|(_, (_, took))| *took);
-        (others.max().unwrap_or_default() * MARGIN).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    /// The time that each worker gets for a probe, by the slowest pass of any other.
+    fn timeouts(&self) -> impl Fn(LinkId) -> Duration + use<> {
+        let passes = || self.passes.iter().map(|(worker, (_, took))| (*took, *worker));
+        let slowest = passes().max();
+        let runner_up = passes().filter(|pass| Some(*pass) != slowest).max();
+        move |worker| {
+            let (took, _) = slowest.filter(|(_, other)| *other != worker).or(runner_up).unzip();
+            (took.unwrap_or_default() * MARGIN).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        }
     }
 
     /// Whether the probe has been passed, and nobody is failing it.
@@ -98,7 +103,7 @@ impl Inquiry {
     fn judge(&mut self, fit: &BTreeSet<LinkId>, now: Duration) -> Vec<(LinkId, Duration)> {
         let Some(&any) = self.failures.keys().next() else { return Vec::new() };
         let last_pass = self.passes.iter().filter(|(worker, _)| fit.contains(worker)).map(|(_, (at, _))| *at).max();
-        let grace = GRACE + self.timeout(any) - MIN_TIMEOUT;
+        let grace = GRACE + self.timeouts()(any) - MIN_TIMEOUT;
         let is_its_own = |(worker, failure): (&LinkId, &mut Failure)| {
             let Some(passed_at) = last_pass else {
                 (failure.alone_since, failure.proven_at) = (None, None);
@@ -212,19 +217,21 @@ impl Health {
             let witnesses = fit.iter().filter(|worker| !failures.contains_key(worker)).take(WITNESSES);
             wanted.extend(failures.keys().chain(witnesses).map(|worker| (*worker, probe)));
         }
+        let timeouts = BTreeMap::from_iter(self.inquiries.iter().map(|(probe, it)| (*probe, it.timeouts())));
         for (worker, probe) in wanted {
             let due = self.workers.get_mut(&worker).expect("a worker").due.entry(probe).or_default();
             if now >= *due {
                 *due = Duration::MAX;
-                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, self.timeout(worker, probe, fit))));
+                let usual = timeouts.get(&probe).map_or(MIN_TIMEOUT, |timeout| timeout(worker));
+                out.push(Action::Send(vec![worker], FromLeader::Probe(probe, self.timeout(worker, probe, usual, fit))));
             }
         }
     }
 
-    /// The time that `worker` gets for a probe. One that owes it is not kept out for being as slow as the `fit` ones.
-    fn timeout(&self, worker: LinkId, probe: Probe, fit: &BTreeSet<LinkId>) -> Duration {
+    /// The time that `worker` gets for a probe, for which the `usual` is so much. One that owes it is not kept out for being as slow as
+    /// the `fit` ones.
+    fn timeout(&self, worker: LinkId, probe: Probe, usual: Duration, fit: &BTreeSet<LinkId>) -> Duration {
         let (record, inquiry) = (&self.workers[&worker], self.inquiries.get(&probe));
-        let usual = inquiry.map_or(MIN_TIMEOUT, |inquiry| inquiry.timeout(worker));
         if !record.debts.owed.contains_key(&probe) {
             usual
         } else if inquiry.is_some_and(|inquiry| inquiry.is_failed_by_all(fit)) {
@@ -263,7 +270,7 @@ impl Health {
         let inquiry = self.inquiries.get_mut(&probe).expect("a verdict's inquiry");
         let debts = &mut self.workers.get_mut(&worker).expect("a worker").debts;
         debts.owed.insert(probe, inquiry.failures.remove(&worker).map(|failure| failure.why));
-        debts.timeout = inquiry.timeout(worker);
+        debts.timeout = inquiry.timeouts()(worker);
     }
 
     /// Whether it has a probe to pass before it is given work.

@@ -38,7 +38,7 @@ use crate::catalog::commands;
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
 use crate::leader::narrow_links::NarrowLinks;
-use crate::leader::placement::Placer;
+use crate::leader::placement::{Placer, shares};
 use crate::leader::recovery::Recovery;
 use crate::leader::roster::Roster;
 use crate::leader::slow_uploads::SlowUploads;
@@ -116,6 +116,8 @@ pub struct Leader {
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
+    /// See [`Self::note_unread_inputs`].
+    has_unread_inputs: bool,
     /// When an epoch last met damage.
     damage_met_at: Option<Duration>,
     /// The views that the next generation is to mend, with what they met.
@@ -166,6 +168,7 @@ impl Leader {
             rebalance_at: None,
             builds: Builds::default(),
             commands: Vec::new(),
+            has_unread_inputs: false,
             damage_met_at: None,
             stuck: BTreeMap::new(),
             mended: BTreeMap::new(),
@@ -189,13 +192,18 @@ impl Leader {
         self
     }
 
-    /// The same leader, which first brings the views of an earlier release into line with its own, by these definitions.
-    pub fn replanning(self, replanning: Vec<Definition>) -> Self {
-        Self { replanning, ..self }
+    /// Says whether more events wait behind the next. If so, it leaves to a tick all that can wait: to decide a command, and to draw
+    /// the consequences of a change among the workers. So a report waits for one command at most, and a thousand workers that come
+    /// at once are planned for once.
+    pub fn note_unread_inputs(&mut self, are_any: bool) {
+        self.has_unread_inputs = are_any;
     }
 
     /// When the next [`Event::Tick`] is due.
     pub fn deadline(&self) -> Duration {
+        if !self.commands.is_empty() && self.takes_commands() {
+            return Duration::ZERO;
+        }
         self.live().and_then(LiveGeneration::deadline).map_or(self.next_tick, |barrier| barrier.min(self.next_tick))
     }
 
@@ -209,13 +217,15 @@ impl Leader {
         let mut out = Vec::new();
         // Counting who has gathered looks at every worker, so it isn't done for each thing that each of them says.
         let can_wait = matches!((&self.phase, &event), (Phase::Gathering { .. }, Event::Heard(..)));
+        let may_decide = !self.has_unread_inputs || matches!(event, Event::Tick);
         match event {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
             Event::Arrived(link, introduction) => {
                 self.arrived(now.elapsed, link, introduction, &mut out);
-                // A generation may start with it before the next tick, and its peers must not take it for gone by then.
-                self.announce_live_peers(&mut out);
+                if !self.has_unread_inputs {
+                    self.announce_live_peers(&mut out);
+                }
             }
             Event::Refused(link, introduction, why) => drop(self.refused.insert(link, (introduction, why))),
             Event::Heard(link, message) => self.heard(now, link, message, &mut out),
@@ -223,17 +233,24 @@ impl Leader {
                 let silent = self.roster.nodes.get(&link).filter(|_| matches!(event, Event::Silent(_)));
                 self.silent.extend(silent.map(|node| node.introduction.name.clone()));
                 self.lost(now.elapsed, link);
-                self.announce_live_peers(&mut out);
+                if !self.has_unread_inputs {
+                    self.announce_live_peers(&mut out);
+                }
             }
             Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
             Event::Symptom(symptom) => self.stall.note_symptom(symptom),
+            Event::Replanned(definitions) => self.replanning = definitions,
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
         if !can_wait {
-            self.advance(now, &mut out);
+            self.advance(now, may_decide, &mut out);
         }
         out
+    }
+
+    fn takes_commands(&self) -> bool {
+        self.live().is_some_and(|live| live.goes_on() && live.takes_commands())
     }
 
     fn live(&self) -> Option<&LiveGeneration> {
@@ -243,6 +260,7 @@ impl Leader {
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
         let late = late_members(self.live().and_then(LiveGeneration::awaited), now);
+        self.narrow_links.examine(self.live().map_or(0, |live| live.links.len()));
         self.judge_slowness(now, out);
         self.roster.health.note_late(late, now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
@@ -270,7 +288,8 @@ impl Leader {
             }
         }
 
-        for (_, asker, _) in self.commands.extract_if(.., |(since, ..)| now >= *since + COMMAND_TIMEOUT) {
+        let is_stuck = !self.takes_commands();
+        for (_, asker, _) in self.commands.extract_if(.., |(since, ..)| is_stuck && now >= *since + COMMAND_TIMEOUT) {
             out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the cluster is recovering"))));
         }
 
@@ -386,7 +405,21 @@ impl Leader {
         self.placer.meet(&introduction.name, introduction.zone.clone());
         self.roster.add(link, introduction, is_expected);
         if !is_expected {
+            self.begin_checks(now, out);
+        }
+    }
+
+    /// Asks for the checks and the probes that are due, unless that is [left to a tick](Self::note_unread_inputs).
+    fn begin_checks(&mut self, now: Duration, out: &mut Vec<Action>) {
+        if !self.has_unread_inputs {
             self.roster.begin_checks(now, out);
+        }
+    }
+
+    /// The same for a [change of members](Self::change_members).
+    fn reconsider_members(&mut self, now: Duration, out: &mut Vec<Action>) {
+        if !self.has_unread_inputs {
+            self.change_members(now, &self.roster.candidates(), out);
         }
     }
 
@@ -424,8 +457,8 @@ impl Leader {
             ToLeader::Silence(peer) => self.roster.link_fell_silent(link, peer),
             ToLeader::Checked(outcomes) => {
                 self.roster.checked(link, &outcomes, now);
-                self.roster.begin_checks(now, out);
-                self.change_members(now, &self.roster.candidates(), out);
+                self.begin_checks(now, out);
+                self.reconsider_members(now, out);
             }
             ToLeader::SecondHomeIsCold => node.cold_until = now + COLD_FOR,
             ToLeader::Drain => {
@@ -434,7 +467,7 @@ impl Leader {
             }
             ToLeader::Warmed(ticket, is_warm) => {
                 self.handover.warmed(link, ticket, is_warm);
-                self.change_members(now, &self.roster.candidates(), out);
+                self.reconsider_members(now, out);
             }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
             ToLeader::Command(ticket, _, heard_of) if heard_of < node.missed_flush => {
@@ -448,7 +481,7 @@ impl Leader {
                 // This counts even once the generation is over, as a bystander's report may have come first.
                 if let Progress::Unreachable(name) = &progress {
                     self.roster.dial_failed(link, name, generation, now);
-                    self.roster.begin_checks(now, out);
+                    self.begin_checks(now, out);
                 }
                 if let Progress::Impasse(view, error) = &progress {
                     self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
@@ -513,8 +546,7 @@ impl Leader {
         let members = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
         let before = (&members[..], ownership);
         self.placer.remember(before);
-        let is_member = |link: &LinkId| members.contains(&&*self.roster.nodes[link].introduction.name);
-        let survivors = Vec::from_iter(candidates.iter().copied().filter(is_member));
+        let survivors = self.roster.among(&candidates, &members);
         let is_subset = |some: &[LinkId], all: &[LinkId]| some.iter().all(|link| all.contains(link));
         if let Some(step) =
             self.handover.step().filter(|it| is_subset(&survivors, &it.0) && is_subset(&it.0, &candidates))
@@ -534,8 +566,7 @@ impl Leader {
     fn fails_over_at_once(&self) -> bool {
         let Some(commit) = self.commit.as_ref().filter(|_| self.recovery.is_busy()) else { return false };
         let members = Vec::from_iter(commit.members.iter().map(|member| member.name.as_str()));
-        let mut survivors = self.roster.names(&self.roster.candidates());
-        survivors.retain(|name| members.contains(name));
+        let survivors = self.roster.names(&self.roster.among(&self.roster.candidates(), &members));
         2 * survivors.len() > members.len()
             && self.placer.fail_over((&members, &commit.ownership), &survivors).is_some()
     }
@@ -572,6 +603,8 @@ impl Leader {
             pace: self.pace.clone(),
             producer_rates: self.recovery.producer_rates(),
         };
+        // A member may have come since the last tick, and its peers must not take it for gone.
+        self.announce_live_peers(out);
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if let Some(second_homes) = second_homes {
             let mut followed = vec![Vec::new(); links.len()];
@@ -623,7 +656,8 @@ impl Leader {
         self.propose(now.elapsed, out);
     }
 
-    fn advance(&mut self, now: Now, out: &mut Vec<Action>) {
+    /// Moves on to the next phase or the next barrier, if it can. It first decides a command, if it `may_decide`.
+    fn advance(&mut self, now: Now, may_decide: bool, out: &mut Vec<Action>) {
         if self.live().is_some_and(LiveGeneration::is_over) {
             let gathering = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             if let Phase::Running(mut live) = replace(&mut self.phase, gathering) {
@@ -635,14 +669,17 @@ impl Leader {
         let at_once = matches!(self.phase, Phase::Gathering { wait: WAIT_AFTER_LOSS, .. }) && self.fails_over_at_once();
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
-                let mut waiting = take(&mut self.commands).into_iter();
-                while live.takes_commands()
-                    && let Some((_, asker, command)) = waiting.next()
-                {
+                // A command may take a pass over the catalog, so a step decides only one. The next is due at once.
+                if may_decide && live.takes_commands() && !self.commands.is_empty() {
+                    let (_, asker, command) = self.commands.remove(0);
                     live.command((asker, command), &self.catalog, &self.roster, out);
                 }
-                self.commands.extend(waiting);
                 live.is_handing_over = self.handover.is_under_way();
+                // No epoch may be able to run until a drop has been made.
+                let has_drop = || self.commands.iter().any(|(.., command)| commands::is_drop(&live.catalog, command));
+                if live.is_first_barrier_next() && live.takes_commands() && has_drop() {
+                    return;
+                }
                 out.extend(live.barrier(now, self.clocks.read(now, self.commit.as_ref()), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
@@ -688,11 +725,11 @@ impl Leader {
             ..row(&self.me, "coordinator", "active", 0)
         }];
         let cut_off = self.roster.cut_off();
+        let shares =
+            self.live().map(|live| live.links.iter().zip(shares((&live.terms.names(), &live.terms.ownership))));
+        let shares = BTreeMap::from_iter(shares.into_iter().flatten());
         for (link, node) in &self.roster.nodes {
-            let share = self.live().and_then(|live| {
-                let worker = live.links.iter().position(|member| member == link)?;
-                Some(live.terms.ownership.partitions_of(worker).count())
-            });
+            let share = shares.get(link).copied();
             let (role, state) = match (node.introduction.role, share) {
                 (Role::Standby, _) => ("coordinator", "standby"),
                 _ if node.draining => ("worker", "draining"),

@@ -9,6 +9,7 @@
 //! at least one. So each failed dial shrinks the choice, and no cut can stall commits for long.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::LinkId;
@@ -23,6 +24,8 @@ const CUT_REMEMBERED_FOR: Duration = Duration::from_secs(15);
 pub(crate) struct Reachability {
     /// When the first worker last failed to dial the second.
     cuts: BTreeMap<(LinkId, LinkId), Duration>,
+    /// The same pairs, each the other way round.
+    reversed_cuts: BTreeSet<(LinkId, LinkId)>,
     /// The workers that are to be asked for a check.
     wanted: BTreeSet<LinkId>,
     /// The workers that have been asked, each with the peers that it was given.
@@ -40,7 +43,7 @@ impl Reachability {
     }
 
     pub(crate) fn remove(&mut self, worker: LinkId) {
-        self.cuts.retain(|&(from, to), _| from != worker && to != worker);
+        self.forget_cuts(worker, |_| true);
         self.wanted.remove(&worker);
         self.checking.remove(&worker);
         self.unchecked.remove(&worker);
@@ -72,7 +75,24 @@ impl Reachability {
         if !is_suspect(from) && !is_suspect(to) {
             self.wanted.extend([from, to]);
         }
+        self.note_cut(from, to, now);
+    }
+
+    fn note_cut(&mut self, from: LinkId, to: LinkId, now: Duration) {
         self.cuts.insert((from, to), now);
+        self.reversed_cuts.insert((to, from));
+    }
+
+    /// Forgets those of a worker's failed dials whose time `is_old`.
+    fn forget_cuts(&mut self, worker: LinkId, is_old: impl Fn(Duration) -> bool) {
+        for (from, to) in Vec::from_iter(self.cuts_of(worker).filter(|cut| is_old(self.cuts[cut]))) {
+            self.cuts.remove(&(from, to));
+            self.reversed_cuts.remove(&(to, from));
+        }
+    }
+
+    pub(crate) fn has_cuts(&self) -> bool {
+        !self.cuts.is_empty()
     }
 
     /// The checks to ask for now: each worker with its peers among `workers`. Those that are `left_out` make one whenever
@@ -83,7 +103,8 @@ impl Reachability {
         left_out: &[LinkId],
         now: Duration,
     ) -> Vec<(LinkId, Vec<LinkId>)> {
-        let may_be_cleared = |worker: &LinkId| self.cuts_of(*worker).all(|(_, at)| now >= *at + CUT_REMEMBERED_FOR);
+        let may_be_cleared =
+            |worker: &LinkId| self.cuts_of(*worker).all(|cut| now >= self.cuts[&cut] + CUT_REMEMBERED_FOR);
         let mut due = BTreeSet::from_iter(left_out.iter().copied().filter(may_be_cleared));
         due.extend(self.wanted.extract_if(.., |worker| !self.checking.contains_key(worker)));
         due.retain(|worker| !self.checking.contains_key(worker));
@@ -106,14 +127,14 @@ impl Reachability {
             self.unchecked.remove(&worker);
         }
         let was_cut = self.cuts_of(worker).next().is_some();
-        self.cuts.retain(|&(from, to), at| from != worker && to != worker || now < *at + CUT_REMEMBERED_FOR);
+        self.forget_cuts(worker, |at| now >= at + CUT_REMEMBERED_FOR);
         for (peer, outcome) in peers.into_iter().zip(outcomes).filter(|(peer, _)| is_present(*peer)) {
             let (from, to) = match outcome {
                 Dials::BothWork => continue,
                 Dials::OutboundFails => (worker, peer),
                 Dials::InboundFails => (peer, worker),
             };
-            if was_cut { _ = self.cuts.insert((from, to), now) } else { self.dial_failed(from, to, now) }
+            if was_cut { self.note_cut(from, to, now) } else { self.dial_failed(from, to, now) }
         }
     }
 
@@ -122,7 +143,7 @@ impl Reachability {
     /// They are picked greedily, those with the fewest cuts first. Between equals, one that `is_member` stays. After that
     /// the dialer stays, since the other can still pass its clients' writes on to it.
     pub(crate) fn connected(&self, workers: &[LinkId], is_member: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
-        if self.cuts.is_empty() {
+        if !self.has_cuts() {
             return workers.to_vec();
         }
         let mut cut_from = BTreeMap::from_iter(workers.iter().map(|worker| (*worker, BTreeSet::new())));
@@ -145,8 +166,13 @@ impl Reachability {
         workers.iter().copied().filter(|worker| picked.contains(worker)).collect()
     }
 
-    /// The failed dials by or to a worker, each with its time.
-    pub(crate) fn cuts_of(&self, worker: LinkId) -> impl Iterator<Item = (&(LinkId, LinkId), &Duration)> {
-        self.cuts.iter().filter(move |((from, to), _)| *from == worker || *to == worker)
+    /// The failed dials by or to a worker, in order.
+    pub(crate) fn cuts_of(&self, worker: LinkId) -> impl Iterator<Item = (LinkId, LinkId)> {
+        let inbound = |from: Range<LinkId>| {
+            self.reversed_cuts.range((worker, from.start)..(worker, from.end)).map(|&(to, from)| (from, to))
+        };
+        let (first, last) = (LinkId(0), LinkId(u64::MAX));
+        let outbound = self.cuts.range((worker, first)..(worker, last)).map(|(cut, _)| *cut);
+        inbound(first..worker).chain(outbound).chain(inbound(worker..last))
     }
 }

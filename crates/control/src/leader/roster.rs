@@ -47,6 +47,10 @@ impl Node {
 
 pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
+    /// Their links, by their names.
+    by_name: BTreeMap<String, LinkId>,
+    /// What most workers were last told with [`FromLeader::LivePeers`]. They share it, so that each is compared by its address.
+    live_peers: Arc<BTreeSet<PeerAddress>>,
     /// The smallest of the `veterans`, connected or lost. Nothing says that any other worker will come back.
     pub(crate) smallest: Option<SmallestWorkers>,
     /// The names of the workers that are known to have been members.
@@ -68,6 +72,8 @@ impl Roster {
             smallest: inherited.and_then(|commit| commit.smallest_workers.clone()),
             veterans: inherited.iter().flat_map(|it| &it.smallest_workers).flat_map(|it| it.names.clone()).collect(),
             nodes: BTreeMap::new(),
+            by_name: BTreeMap::new(),
+            live_peers: Arc::default(),
             health: Health::new(),
             gate: Gate::default(),
             reachability: Reachability::default(),
@@ -92,6 +98,7 @@ impl Roster {
                 self.reachability.add_newcomer(*newcomer);
             }
         }
+        self.by_name.insert(introduction.name.clone(), link);
         let node = Node {
             introduction,
             reads: Reads::default(),
@@ -112,7 +119,9 @@ impl Roster {
         let debts = self.health.remove(link);
         self.reachability.remove(link);
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
-        if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role != Role::Standby) {
+        let Some(node) = self.nodes.remove(&link) else { return };
+        self.by_name.remove(&node.introduction.name);
+        if node.introduction.role != Role::Standby {
             self.gate.disconnected(&node.introduction.name, debts);
             self.absent.insert(node.introduction.name, (node.reads, now));
         }
@@ -128,7 +137,13 @@ impl Roster {
     }
 
     pub(crate) fn find(&self, name: &str) -> Option<(LinkId, &Node)> {
-        self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
+        self.by_name.get(name).map(|link| (*link, &self.nodes[link]))
+    }
+
+    /// Those of the `links` that lead to nodes with these `names`.
+    pub(crate) fn among(&self, links: &[LinkId], names: &[&str]) -> Vec<LinkId> {
+        let named = BTreeSet::from_iter(names.iter().filter_map(|name| self.by_name.get(*name)));
+        links.iter().copied().filter(|link| named.contains(link)).collect()
     }
 
     /// Notes the members of a generation. Any that was quarantined is now being tried again.
@@ -185,20 +200,20 @@ impl Roster {
         let (readers, cut_off) = (self.readers(), self.cut_off());
         let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
         let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.is_quarantined(**link);
-        let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(is_live).map(address)));
-        let mut news = BTreeMap::<_, Vec<_>>::new();
-        for &reader in &readers {
-            let mut peers = live.clone();
-            if cut_off.contains(&reader) {
-                for ((_, to), _) in self.reachability.cuts_of(reader).filter(|((from, _), _)| *from == reader) {
-                    Arc::make_mut(&mut peers).remove(&address(to));
-                }
+        let live = BTreeSet::from_iter(readers.iter().filter(is_live).map(address));
+        let live = if live == *self.live_peers { self.live_peers.clone() } else { Arc::new(live) };
+        let (apart, together): (Vec<_>, Vec<_>) = readers.iter().partition(|reader| cut_off.contains(*reader));
+        let is_told = |link: &LinkId| self.nodes[link].live_peers.as_ref().is_some_and(|it| Arc::ptr_eq(it, &live));
+        let mut news = vec![(live.clone(), Vec::from_iter(together.into_iter().filter(|link| !is_told(link))))];
+        for reader in apart {
+            let (mut peers, told) = (live.clone(), &self.nodes[&reader].live_peers);
+            for (_, to) in self.reachability.cuts_of(reader).filter(|(from, _)| *from == reader) {
+                Arc::make_mut(&mut peers).remove(&self.nodes[&to].introduction.addresses.peer);
             }
-            if self.nodes[&reader].live_peers.as_ref() != Some(&peers) {
-                news.entry(peers).or_default().push(reader);
-            }
+            news.extend((told.as_ref() != Some(&peers)).then(|| (peers, vec![reader])));
         }
-        for (peers, readers) in news {
+        self.live_peers = live;
+        for (peers, readers) in news.into_iter().filter(|(_, readers)| !readers.is_empty()) {
             readers.iter().for_each(|it| self.nodes.get_mut(it).expect("a reader").live_peers = Some(peers.clone()));
             out.push(Action::Send(readers, FromLeader::LivePeers(BTreeSet::clone(&peers))));
         }
@@ -323,9 +338,8 @@ impl Roster {
 
     /// The workers that would be candidates if all could dial each other. If none is fit, any will do.
     fn eligible(&self) -> Vec<LinkId> {
-        let mut willing = Vec::from_iter(self.nodes.iter().filter(|(_, node)| node.is_willing()));
-        willing.retain(|(link, node)| node.is_member || self.reachability.is_checked(**link));
-        willing.sort_by_key(|(_, node)| &node.introduction.name);
+        let mut willing = Vec::from_iter(self.by_name.values().map(|link| (link, &self.nodes[link])));
+        willing.retain(|(link, node)| node.is_willing() && (node.is_member || self.reachability.is_checked(**link)));
         if willing.iter().any(|(link, _)| self.is_fit(**link)) {
             willing.retain(|(link, _)| self.is_fit(**link));
         }
@@ -334,6 +348,9 @@ impl Roster {
 
     /// The workers that are left out because of failed dials.
     pub(crate) fn cut_off(&self) -> Vec<LinkId> {
+        if !self.reachability.has_cuts() {
+            return Vec::new();
+        }
         let candidates = BTreeSet::from_iter(self.candidates());
         self.eligible().into_iter().filter(|link| !candidates.contains(link)).collect()
     }
@@ -346,9 +363,8 @@ impl Roster {
 
     /// A worker's failed dials, for operators.
     fn describe_cuts(&self, link: LinkId) -> String {
-        let name = |link| &self.nodes[link].introduction.name;
-        let cuts =
-            self.reachability.cuts_of(link).map(|((from, to), _)| format!("{} can't dial {}", name(from), name(to)));
+        let name = |link| &self.nodes[&link].introduction.name;
+        let cuts = self.reachability.cuts_of(link).map(|(from, to)| format!("{} can't dial {}", name(from), name(to)));
         Vec::from_iter(cuts.take(3)).join(", ")
     }
 

@@ -15,9 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId, Trial};
+use seamline_core::{BuildProgress, Catalog, RelationId, Trial};
 
 use super::{DataEpoch, Load, MAX_OCCUPANCY, MAX_PERIOD, share};
+use crate::reports::Reports;
 
 /// A view that has caught up, and is to enter the epochs on trial.
 #[derive(Clone, Copy)]
@@ -45,9 +46,8 @@ pub(crate) struct Admission {
 
 impl Admission {
     /// Whether a view may enter without a trial, by all workers' reports of it. If so, its room is set aside.
-    pub(crate) fn admit_at_once(&mut self, load: &mut Load, view: RelationId, parts: &[&BuildProgress]) -> bool {
-        let upkeep = parts.iter().try_fold(Duration::ZERO, |most, part| Some(part.upkeep?.max(most)));
-        let upkeep = upkeep.filter(|_| !parts.iter().all(|part| part.has_passed_nothing));
+    pub(crate) fn admit_at_once(&mut self, load: &mut Load, view: RelationId, whole: &BuildProgress) -> bool {
+        let upkeep = whole.upkeep.filter(|_| !whole.has_passed_nothing);
         let room = load.room() - self.unmeasured.values().sum::<f64>();
         let cost = upkeep.map(|time| share(time, MAX_PERIOD)).filter(|&cost| cost <= room);
         if let Some(cost) = cost {
@@ -92,19 +92,17 @@ impl Admission {
         &mut self,
         load: &mut Load,
         epoch: DataEpoch,
-        reports: &[EpochReport],
+        reports: &Reports,
         (catalog, trailing): (&Catalog, &BTreeSet<RelationId>),
     ) -> Vec<RelationId> {
-        let (entrants, mut times) = (take(&mut self.entrants), BTreeMap::<_, Duration>::new());
-        let all_times = reports.iter().flat_map(|report| &report.view_times);
+        let entrants = take(&mut self.entrants);
         // A trial has the changes of only a part of its slot, so the load can't tell from it what the latest views take.
         let (is_trial, mut latest) = (!entrants.is_empty(), take(&mut self.unmeasured));
         latest.retain(|view, _| is_trial && !trailing.contains(view));
         let is_apart = |view| trailing.contains(view) || entrants.contains_key(view) || latest.contains_key(view);
-        for &(view, time) in all_times.filter(|(view, _)| is_apart(view)) {
-            *times.entry(view).or_default() += time / reports.len() as u32;
-        }
-        load.observe((epoch, is_trial), times.values().sum(), reports);
+        let apart = reports.view_times.iter().filter(|(view, _)| is_apart(*view));
+        let times = BTreeMap::from_iter(apart.map(|(&view, &time)| (view, time / reports.workers.len() as u32)));
+        load.observe((epoch, is_trial), times.values().sum(), &reports.workers);
         let error = MAX_TRIAL_ERROR * (1.0 - share(epoch.period, MAX_PERIOD)).max(0.0);
         let at_most = |time| share(time, epoch.period) * (1.0 + error);
         latest.keys().filter_map(|view| times.get(view)).for_each(|&time| load.add(at_most(time)));
@@ -138,7 +136,7 @@ fn by_rank(catalog: &Catalog) -> Vec<RelationId> {
             && opened.insert(id)
         {
             stack.push((id, true));
-            stack.extend(view.plan.upstream().into_iter().chain(view.shared()).map(|input| (input, false)));
+            stack.extend(view.upstream().into_iter().chain(view.shared()).map(|input| (input, false)));
         }
     }
     order
@@ -155,7 +153,8 @@ mod tests {
             let (room, period) = (load.room(), Duration::from_millis(milliseconds));
             admission.unmeasured.insert(view, 0.0);
             admission.enter(RelationId(2), admission.entrant(RelationId(2), false));
-            let reports = [EpochReport { view_times: vec![(view, period / 5)], ..EpochReport::default() }];
+            let (workers, view_times) = (vec![Default::default()], [(view, period / 5)].into());
+            let reports = Reports { workers, view_times, ..Reports::default() };
             let epoch = DataEpoch { took: period / 5, period, slot: MAX_PERIOD };
             admission.judge(&mut load, epoch, &reports, (&Catalog::default(), &BTreeSet::new()));
             assert!((room - load.room() - kept).abs() < 0.001, "{} of {room} is left", load.room());

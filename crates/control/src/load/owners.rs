@@ -12,10 +12,11 @@ use std::mem::take;
 use std::time::Duration;
 
 use seamline_core::access::Principal;
-use seamline_core::{Catalog, EpochReport, RelationId};
+use seamline_core::{Catalog, RelationId};
 
 use super::MAX_PERIOD;
 use crate::PROMISED_STALENESS;
+use crate::reports::Reports;
 
 #[derive(Default)]
 pub(crate) struct Owners {
@@ -37,20 +38,16 @@ impl Owners {
     pub(crate) fn observe(
         &mut self,
         (elapsed, period): (Duration, Option<Duration>),
-        reports: &[EpochReport],
+        reports: &Reports,
         (catalog, trailing): (&Catalog, &BTreeSet<RelationId>),
     ) -> Vec<RelationId> {
-        let mut times = BTreeMap::<_, Duration>::new();
-        for &(view, time) in reports.iter().flat_map(|report| &report.upkeep_times) {
-            *times.entry(view).or_default() += time;
-        }
         let mut by_owner = BTreeMap::<_, (f64, Vec<_>)>::new();
         for (view, owner, cores) in catalog.limited_views() {
             by_owner
                 .entry(owner)
                 .or_insert((cores, Vec::new()))
                 .1
-                .push((view, times.remove(&view).unwrap_or_default()));
+                .push((view, reports.upkeep_times.get(&view).copied().unwrap_or_default()));
         }
         let (before, mut detached) = (take(&mut self.spent), Vec::new());
         self.over_limit.clear();

@@ -165,12 +165,12 @@ pub(crate) fn overloaded() -> Error {
 }
 
 /// Why a view's work in the background can't go on, however long it is given.
-pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) -> Option<Error> {
-    if let Some(error) = parts.iter().find_map(|part| part.hopeless.as_ref()) {
+pub(crate) fn hopeless(whole: &BuildProgress, store_free_bytes: Option<u64>) -> Option<Error> {
+    if let Some(error) = &whole.hopeless {
         return Some(error.clone());
     }
     // Merging its runs takes as much space again.
-    let stored: u64 = parts.iter().map(|part| part.stored_bytes).sum();
+    let stored = whole.stored_bytes;
     store_free_bytes.filter(|&free| stored > free).map(|free| {
         let (stored, free) = (stored >> 20, free >> 20);
         SqlState::REFUSED.error(format!(

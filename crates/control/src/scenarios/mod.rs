@@ -11,6 +11,7 @@ mod indexes;
 mod membership;
 mod overlap;
 mod overload;
+mod pieces;
 mod placement;
 mod shadows;
 mod slowness;

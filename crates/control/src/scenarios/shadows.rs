@@ -11,14 +11,14 @@ const W: RelationId = RelationId(4);
 const NEXT: RelationId = RelationId(5);
 
 /// The views `v`, and `w` on it, are ready. Any later one stays at its last stage, until [`finish`].
-fn ready() -> Story {
+pub(super) fn ready() -> Story {
     let mut story = backfilling(true);
     story.create("w", Some(3));
     finish(&mut story).finish_stages("a", 1).skip();
     story
 }
 
-fn finish(story: &mut Story) -> &mut Story {
+pub(super) fn finish(story: &mut Story) -> &mut Story {
     story.finish_stages("a", 2).finish_stages("b", 2).wait(3000)
 }
 
@@ -58,7 +58,7 @@ fn barriers_with(story: &Story, definition: &str) -> usize {
 }
 
 /// Replaces `v` in place, with a view that is ready at once.
-fn replace_v(story: &mut Story) -> &mut Story {
+pub(super) fn replace_v(story: &mut Story) -> &mut Story {
     let mut relation = Relation::clone(story.committed.get(V).unwrap());
     let Kind::View(view) = &mut relation.kind else { panic!() };
     (view.state, view.inherited_key) = (ViewState::Ready { rows_scanned: 0 }, Some(Vec::new()));

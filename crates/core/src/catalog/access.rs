@@ -146,8 +146,15 @@ impl Catalog {
 
     /// Removes the lists and the comments of an object that is `gone`.
     pub(super) fn forget(&mut self, gone: &Securable) {
-        let is_gone =
-            |object: &Securable| object == gone || gone.schema().is_some() && object.schema() == gone.schema();
+        // One command may drop thousands of relations, so those take no pass over all others.
+        if gone.schema().is_none() {
+            Arc::make_mut(&mut self.acls).remove(gone);
+            for commented in Vec::from_iter(self.comments_on(gone).map(|(commented, _)| commented.clone())) {
+                Arc::make_mut(&mut self.comments).remove(&commented);
+            }
+            return;
+        }
+        let is_gone = |object: &Securable| object.schema() == gone.schema();
         if self.acls.keys().any(&is_gone) {
             Arc::make_mut(&mut self.acls).retain(|object, _| !is_gone(object));
         }

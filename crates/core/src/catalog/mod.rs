@@ -14,6 +14,7 @@ mod physical;
 mod relation;
 mod shadow;
 mod template_calls;
+mod upstream;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ pub use self::cpu_limits::{VIEW_CPU_LIMIT, parse_cpu_limit};
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
+pub use self::upstream::UpstreamCache;
 pub use self::view::{Cause, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
@@ -415,7 +417,8 @@ impl Catalog {
             Definition::Drop(id) => {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
-                Arc::make_mut(&mut self.new_readers).retain(|(read, _), _| read != id);
+                let its_readers = (*id, String::new())..(RelationId(id.0 + 1), String::new());
+                Arc::make_mut(&mut self.new_readers).extract_if(its_readers, |_, _| true).for_each(drop);
                 Arc::make_mut(&mut self.serial_counters).remove(id);
                 self.forget(&Securable::Relation(*id));
             }
@@ -592,7 +595,7 @@ impl Catalog {
 
     /// Gives the indexes on a relation its columns as they are now, and has its readers lowered for those, unless they are pinned.
     fn update_readers(&mut self, id: RelationId) {
-        let readers = self.views().filter(|(_, view)| !view.is_pinned() && view.plan.upstream().contains(&id));
+        let readers = self.views().filter(|(_, view)| !view.is_pinned() && view.upstream().contains(&id));
         for reader in Vec::from_iter(readers.map(|(reader, _)| reader)) {
             self.lowered_again(reader);
         }
@@ -658,6 +661,7 @@ impl Catalog {
         if keeps_comments {
             changed.comments = self.comments.clone();
         }
+        let dropped = BTreeSet::from_iter(dropped);
         for (id, relation) in self.with_shadows().filter(|(id, _)| !dropped.contains(id)) {
             changed.relations.entry(id).or_insert_with(|| relation.clone());
         }

@@ -369,6 +369,6 @@ impl Relation {
 
     /// The tables and views that it reads.
     pub fn upstream(&self) -> Vec<RelationId> {
-        self.view().map(|view| view.plan.upstream()).unwrap_or_default()
+        self.view().map(View::upstream).unwrap_or_default()
     }
 }

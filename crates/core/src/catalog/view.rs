@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::physical::{PhysicalPlan, Replanned};
+use super::upstream::UpstreamCache;
 use crate::index::{Index, IndexCandidate, Supply, Truncation};
 use crate::plan::Plan;
 use crate::seed::Seed;
@@ -139,6 +140,9 @@ pub struct View {
     /// Tells the leader that an earlier release may have made its plan wrongly. Migration sets it, and it is not stored.
     #[serde(skip)]
     pub may_be_misplanned: bool,
+    /// See [`Self::upstream`]. It is neither stored nor sent.
+    #[serde(skip)]
+    pub upstream_cache: UpstreamCache,
 }
 
 impl View {
@@ -172,6 +176,7 @@ impl View {
             pinned_key: None,
             refuses_seeds: false,
             may_be_misplanned: false,
+            upstream_cache: UpstreamCache::default(),
         }
     }
 

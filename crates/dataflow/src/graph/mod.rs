@@ -227,12 +227,16 @@ fn with_added_columns(rows: Layout, relation: &Relation) -> Arc<Layout> {
 
 /// The graphs of some of a catalog's relations, each made when first asked for.
 #[derive(Default)]
-pub(crate) struct Graphs(BTreeMap<RelationId, Arc<Graph>>);
+pub(crate) struct Graphs {
+    made: BTreeMap<RelationId, Arc<Graph>>,
+    /// For each of those, the ones that were lowered from it.
+    dependents: BTreeMap<RelationId, BTreeSet<RelationId>>,
+}
 
 impl Graphs {
     /// The graph of a relation that is built in, or in `catalog`.
     pub fn get(&mut self, catalog: &Catalog, id: RelationId) -> Arc<Graph> {
-        if let Some(graph) = self.0.get(&id) {
+        if let Some(graph) = self.made.get(&id) {
             return graph.clone();
         }
         let graph = Arc::new(match id {
@@ -262,7 +266,8 @@ impl Graphs {
                 graph
             }
         });
-        self.0.entry(id).or_insert(graph).clone()
+        graph.dependencies.iter().for_each(|&upstream| _ = self.dependents.entry(upstream).or_default().insert(id));
+        self.made.entry(id).or_insert(graph).clone()
     }
 
     /// The layout of a relation's rows. A view that has a physical plan needs no graph for that.
@@ -313,11 +318,17 @@ impl Graphs {
         Graph { dependencies, ..graph }
     }
 
-    /// Forgets a relation's graph, and all that were lowered from it.
-    pub fn forget(&mut self, id: RelationId) {
-        let mut stale = Vec::from_iter(self.0.remove(&id).map(|_| id));
+    /// Forgets a relation's graph, and all that were lowered from it. Returns whose those were.
+    pub fn forget(&mut self, id: RelationId) -> Vec<RelationId> {
+        let (mut stale, mut forgotten) = (vec![id], Vec::new());
         while let Some(id) = stale.pop() {
-            stale.extend(self.0.extract_if(.., |_, graph| graph.dependencies.contains(&id)).map(|(id, _)| id));
+            let Some(graph) = self.made.remove(&id) else { continue };
+            for &upstream in &graph.dependencies {
+                self.dependents.entry(upstream).and_modify(|dependents| _ = dependents.remove(&id));
+            }
+            stale.extend(self.dependents.remove(&id).unwrap_or_default());
+            forgotten.push(id);
         }
+        forgotten
     }
 }

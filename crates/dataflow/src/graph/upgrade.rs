@@ -1,5 +1,5 @@
 //! The leader's part in keeping views across upgrades: it stores their physical plans, and as its term begins
-//! compares the stored ones with what its own release would run.
+//! compares the stored ones with what its own release would run. Both yield between views, as the leader has its nodes to hear.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use seamline_core::catalog::{Definition, Kind, Relation, Replanned, View, ViewSt
 use seamline_core::expr::Compiler;
 use seamline_core::plan::Plan;
 use seamline_core::{Catalog, RelationId, Result, SqlState};
+use tokio::task::yield_now;
 
 use super::{Graph, Graphs};
 
@@ -20,7 +21,7 @@ pub struct PhysicalPlanner {
 
 impl PhysicalPlanner {
     /// The same catalog, in which each view that has state has its physical plan.
-    pub fn complete(&mut self, catalog: &Catalog, compiler: &dyn Compiler) -> Catalog {
+    pub async fn complete(&mut self, catalog: &Catalog, compiler: &dyn Compiler) -> Catalog {
         let (mut known, mut graphs) = (std::mem::take(&mut self.planned), Graphs::default());
         for (id, relation) in catalog.with_shadows() {
             let Some(view) = relation.view().filter(|view| view.has_state() && view.physical.is_none()) else {
@@ -32,6 +33,9 @@ impl PhysicalPlanner {
                 [relation.clone(), Arc::new(Relation { kind, ..Relation::clone(relation) })]
             };
             let unchanged = known.remove(&id).filter(|[then, _]| Arc::ptr_eq(then, relation));
+            if unchanged.is_none() {
+                yield_now().await;
+            }
             self.planned.insert(id, unchanged.unwrap_or_else(plan));
         }
         catalog.with_relations(self.planned.iter().map(|(id, [_, planned])| (*id, planned.clone())))
@@ -42,12 +46,16 @@ impl PhysicalPlanner {
 pub type Bind = fn(&Catalog, RelationId) -> Result<Arc<Plan>>;
 
 /// The definitions that must come first in a term that begins with this catalog. There are none unless another release has stored it.
-pub fn replan(stored: &Catalog, bind: Bind) -> Vec<Definition> {
-    let misplanned = stored.views().filter(|(_, view)| view.may_be_misplanned);
-    let mut definitions = Vec::from_iter(misplanned.map(|(id, _)| rebind(stored, id, bind)));
+pub async fn replan(stored: &Catalog, bind: Bind) -> Vec<Definition> {
+    let mut definitions = Vec::new();
+    for (id, _) in stored.views().filter(|(_, view)| view.may_be_misplanned) {
+        definitions.push(rebind(stored, id, bind));
+        yield_now().await;
+    }
     let (mut catalog, mut graphs) = (stored.clone(), Graphs::default());
     definitions.iter().for_each(|definition| catalog.apply(definition));
     for (id, relation) in catalog.clone().in_dependency_order() {
+        yield_now().await;
         let Some(replanned) = relation.view().and_then(|view| compare(&mut graphs, &catalog, id, view)) else {
             continue;
         };

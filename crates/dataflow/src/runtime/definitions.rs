@@ -27,7 +27,7 @@ impl Dataflow {
                 // Its older changes are stored in the old layout.
                 self.state.end_history(rows_of(id));
                 self.searches.forget_table(id);
-                self.graphs.forget(id);
+                self.forget_graph(id);
                 self.state.evolve(rows_of(id), self.graphs.get(&self.catalog, id).layout().clone());
                 self.stages.evolve(&mut self.state, id);
                 self.lower_again();
@@ -133,7 +133,7 @@ impl Dataflow {
     /// Has a view read the same rows from elsewhere: from another index, or from its own upstream and no longer from its seeds.
     /// Its new flows take over its arrangements. They couldn't take over scan positions, so it must have none.
     fn change_inputs(&mut self, id: RelationId) {
-        self.graphs.forget(id);
+        self.forget_graph(id);
         let Some(view) = self.views.get_mut(&id) else { return };
         assert!(view.build.is_none(), "a view's inputs changed under its backfill");
         view.made_by = self.graphs.get(&self.catalog, id).fingerprint;
@@ -158,7 +158,7 @@ impl Dataflow {
 
     pub(super) fn remove(&mut self, id: RelationId) {
         self.views.remove(&id);
-        self.graphs.forget(id);
+        self.forget_graph(id);
         self.host.spending.forget(id);
         self.stages.forget(id);
         self.state.remove(id);

@@ -3,6 +3,8 @@
 //! None reads or writes a row. Where rows change, the relation's backlog gets the difference, and its readers trail from
 //! the epoch before. So they take it in bounded steps, as a backfill takes any change, and no other view waits.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use seamline_core::catalog::Definition;
@@ -13,9 +15,15 @@ use crate::backfill::ScanPositions;
 use crate::graph::rows_of;
 
 impl Dataflow {
+    /// Has a relation's graph forgotten, with all that were lowered from it.
+    pub(super) fn forget_graph(&mut self, id: RelationId) {
+        self.unlowered.extend(self.graphs.forget(id));
+    }
+
     /// Lowers each view whose graph has been forgotten, so that every view runs as it would after a recovery. Their state stays.
     pub(super) fn lower_again(&mut self) {
-        for (&id, view) in &mut self.views {
+        for id in take(&mut self.unlowered) {
+            let Some(view) = self.views.get_mut(&id) else { continue };
             let graph = self.graphs.get(&self.catalog, id);
             if Arc::ptr_eq(&graph, &view.graph) {
                 continue;
@@ -47,7 +55,7 @@ impl Dataflow {
             fingerprints.push(self.views.insert(old, view).map(|replaced| replaced.made_by));
             self.state.succeed(new, old, epoch);
             self.remove(new);
-            self.graphs.forget(old);
+            self.forget_graph(old);
         }
         for (place, (&(id, _), before)) in pairs.iter().zip(fingerprints).enumerate() {
             let view = self.views.get_mut(&id).expect("just swapped in");
@@ -64,9 +72,9 @@ impl Dataflow {
 
     /// Has the readers of the relations whose rows a barrier's definitions have changed trail from the epoch before.
     pub(super) fn detach_readers(&mut self, barrier: &Barrier) {
-        let inputs = Vec::from_iter(barrier.definitions.iter().filter_map(Definition::rewritten).map(rows_of));
+        let inputs = BTreeSet::from_iter(barrier.definitions.iter().filter_map(Definition::rewritten).map(rows_of));
         let together = barrier.definitions.iter().flat_map(Definition::swapped_together);
-        let together = Vec::from_iter(together.map(|&(view, _)| view));
+        let together = BTreeSet::from_iter(together.map(|&(view, _)| rows_of(view)));
         if inputs.is_empty() && together.is_empty() {
             return;
         }
@@ -76,10 +84,11 @@ impl Dataflow {
             [previous, before_swaps].map(|it| ScanPositions::covering(it, &self.partitions));
         for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
             // One that has since been given the state of its own replacement is back before the change.
-            let is_beyond = together.contains(id) && !inputs.contains(&rows_of(*id));
-            if !is_beyond && together.iter().any(|&input| view.reads(rows_of(input))) {
+            let is_beyond = together.contains(&rows_of(*id)) && !inputs.contains(&rows_of(*id));
+            let mut read = view.graph.flows.iter().flat_map(|flow| &flow.inputs);
+            if !is_beyond && read.clone().any(|input| together.contains(input)) {
                 view.trail(Overrun::BulkChange, &self.state, before_swaps, &covering_before);
-            } else if inputs.iter().any(|&input| view.reads(input)) {
+            } else if read.any(|input| inputs.contains(input)) {
                 view.trail(Overrun::BulkChange, &self.state, previous, &covering);
             }
         }

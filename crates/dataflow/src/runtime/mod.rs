@@ -51,6 +51,7 @@ use seamline_core::{
     Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
@@ -104,6 +105,8 @@ pub struct Dataflow {
     partitions: Vec<Partition>,
     catalog: Catalog,
     graphs: Graphs,
+    /// The relations whose graphs have been forgotten since views were last [lowered again](Self::lower_again).
+    unlowered: BTreeSet<RelationId>,
     state: State,
     /// The commit that it has resumed from.
     start: Epoch,
@@ -153,6 +156,7 @@ impl Dataflow {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
             graphs: Graphs::default(),
+            unlowered: BTreeSet::new(),
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start, &state),
             state,
             start,
@@ -281,8 +285,11 @@ impl Dataflow {
 
     /// Keeps backfills going between epochs. Returns the views whose stages a barrier would now end here, each at most once for
     /// each epoch; or an error that ends the generation. It is safe to cancel.
+    ///
+    /// It yields before each pass over the views, so its caller sees a barrier even if some step has always finished by then.
     pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
         loop {
+            yield_now().await;
             self.background().advance();
             if let views @ [_, ..] = &self.ending_stages()[..] {
                 self.announced.extend(views);

@@ -13,7 +13,7 @@
 //! long on a scanner is also run by its owner, and a scanner that loses that race gets no steps for a while.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -138,28 +138,25 @@ impl Scheduler {
         state.set_unfinished(unfinished(views).collect());
     }
 
-    /// Starts as many steps as it may. The `state` must be as the last epoch has left it.
+    /// Starts as many steps as it may. The `state` must be as the last epoch has left it. It asks each view a few times at most,
+    /// however many steps it starts.
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        let ripe = self.lags.ripe();
         for (&id, build) in views.iter_mut().filter_map(|(id, view)| Some((id, view.build.as_mut()?))) {
-            build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, self.lags.ripe());
+            build.is_absorbing = build.is_absorbing && !state.has_absorbed(id, ripe);
         }
-        // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
-        // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
-        let goes_on = |build: &Build| {
-            build.relieves.is_some()
-                || build.limiter.is_paused()
-                || build.step_time < ENOUGH_TIME * self.host.threads as u32
-        };
-        let may_step =
-            |id: &_| !self.allowance.stops_new_views || !views[id].is_new() || views[id].build.iter().all(goes_on);
-        let unfinished: Vec<_> =
-            unfinished(views).filter(|id| may_step(id) && !self.allowance.over_limit.contains(id)).collect();
         if !self.allowance.starts_steps {
             return;
         }
-        self.give_up_starved_turns(views, &unfinished, state);
+        let unfinished = Vec::from_iter(views.iter().filter(|(id, view)| self.may_step(**id, view)));
+        let mut urgent = VecDeque::from_iter(self.urgent(views, &unfinished, state).into_iter().enumerate());
+        let unfinished = Vec::from_iter(unfinished.into_iter().map(|(id, _)| *id));
+        self.give_up_starved_turns(views, &urgent);
         let queues = OutputQueues::of(views, self.host.tuning, self.others.len() + 1);
+        // To start a step never gives a view one to start. So a view that has none leaves its line, and is asked no more.
+        let mut scanned = VecDeque::from(unfinished.clone());
+        let mut turns = VecDeque::from_iter(after(&unfinished, self.turn));
         loop {
             let scanner = self.idle_scanner();
             let choose_if = |id: RelationId, has_room: bool| {
@@ -174,22 +171,21 @@ impl Scheduler {
                 let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state, max_bytes)).flatten();
                 Some((id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
-            let choose = |id| choose_if(id, self.has_slot_for(id));
+            let choose = |id| choose_if(id, self.has_slot_for(Some(id)));
+            let has_urgent_slot = |&(rank, _): &(usize, _)| self.has_urgent_slot(rank);
+            let (rank, first) =
+                first_in_line(&mut urgent, has_urgent_slot, |(rank, id)| Some((rank, choose_if(id, true)?))).unzip();
+            if first.is_none() && scanner.is_none() && !self.has_slot_for(None) {
+                return;
+            }
             // One step at a time is kept for the views that have only to catch up. Waiting behind every other view's scan,
             // they would never be current, and would be refused for that. It goes to the oldest, so that of more views than
             // can all keep up, some do.
             let is_kept_free = self.running.iter().all(|running| running.is_scan);
-            let is_scanned = |id: &_| views[id].build.as_ref().is_some_and(|build| build.is_scanned());
-            let mut scanned = unfinished.iter().copied().filter(|id| is_kept_free && is_scanned(id));
-            let urgent =
-                self.urgent(views, &unfinished, state).find_map(|(rank, id)| Some((rank, choose_if(id, true)?)));
-            let (rank, first) = urgent.unzip();
-            let first = first.or_else(|| scanned.find_map(choose));
+            let if_scanned = |id| views[&id].build.as_ref()?.is_scanned().then(|| choose(id))?;
+            let first = first.or_else(|| first_in_line(&mut scanned, |_| is_kept_free, if_scanned));
             let is_out_of_turn = first.is_some();
-            // A view whose steps are short gets its slot back, and so doesn't wait for a long step each time.
-            let mut turns = Vec::from_iter(after(&unfinished, self.turn));
-            turns.sort_by_key(|&id| self.running.iter().filter(|running| running.view == id).count());
-            let Some((id, choice)) = first.or_else(|| turns.into_iter().find_map(choose)) else { return };
+            let Some((id, choice)) = first.or_else(|| self.next_turn(&mut turns, choose)) else { return };
             self.turn = if is_out_of_turn { self.turn } else { id };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             let mut steps = vec![(id, choice)];
@@ -209,16 +205,44 @@ impl Scheduler {
         }
     }
 
-    /// Gives up the steps that the first of the [urgent](Self::urgent) views began as turns, if those have waited long. Other views'
-    /// urgent steps leave them next to no time, and meanwhile their own view can't step in those partitions, whatever its rank.
-    fn give_up_starved_turns(&mut self, views: &mut Views, unfinished: &[RelationId], state: &State) {
+    /// Whether a view is unfinished, and the last barrier lets it take steps.
+    fn may_step(&self, id: RelationId, view: &View) -> bool {
+        // A view that is paused may wait for any time, so it goes on catching up, or its backlog would have no bound.
+        // Nor is anything gained by stopping one that has had under a step for each thread, which is all that most need.
+        let goes_on = |build: &Build| {
+            !self.allowance.stops_new_views
+                || !view.is_new()
+                || build.relieves.is_some()
+                || build.limiter.is_paused()
+                || build.step_time < ENOUGH_TIME * self.host.threads as u32
+        };
+        view.build.as_ref().is_some_and(goes_on) && !self.allowance.over_limit.contains(&id)
+    }
+
+    /// The choice of the first view in `turns` with the fewest steps under way. That view then goes last, and those that had none to
+    /// start leave. So a view whose steps are short gets its slot back, and doesn't wait for a long step each time.
+    fn next_turn<T>(&self, turns: &mut VecDeque<RelationId>, choose: impl Fn(RelationId) -> Option<T>) -> Option<T> {
+        loop {
+            let counts = || turns.iter().map(|&id| self.running_steps(id)).enumerate();
+            let (place, _) = counts().find(|(_, count)| *count == 0).or_else(|| counts().min_by_key(|it| it.1))?;
+            if let Some(choice) = choose(turns[place]) {
+                turns.rotate_left(place + 1);
+                return Some(choice);
+            }
+            turns.remove(place);
+        }
+    }
+
+    /// Gives up the steps that the first of the `urgent` views began as turns, if those have waited long. Other views' urgent steps
+    /// leave them next to no time, and meanwhile their own view can't step in those partitions, whatever its rank.
+    fn give_up_starved_turns(&mut self, views: &mut Views, urgent: &VecDeque<(usize, RelationId)>) {
         let now = self.lags.now();
         let is_starved = |running: &Running| running.rank.is_none() && now >= running.began + STALE;
         if !self.running.iter().any(is_starved) {
             return;
         }
-        let first = self.urgent(views, unfinished, state).filter(|(rank, _)| *rank < self.max_urgent_steps());
-        let first = BTreeSet::from_iter(first.map(|(_, id)| id));
+        let first = urgent.iter().take(self.max_urgent_steps()).filter(|(rank, _)| self.has_urgent_slot(*rank));
+        let first = BTreeSet::from_iter(first.map(|(_, id)| *id));
         for running in self.running.extract_if(.., |running| is_starved(running) && first.contains(&running.view)) {
             running.backfill(views).into_iter().for_each(|backfill| backfill.release(running.ticket));
         }
@@ -231,29 +255,30 @@ impl Scheduler {
     ///
     /// New views follow, oldest first too, while any is losing ground. By equal turns among more of them than fit, none would ever catch up.
     /// But a shadow that nobody waits for only takes turns beside them, however old it is.
-    fn urgent(
-        &self,
-        views: &Views,
-        unfinished: &[RelationId],
-        state: &State,
-    ) -> impl Iterator<Item = (usize, RelationId)> {
-        let is_urgent = move |id: &RelationId| self.urgent_place(views, *id).is_some();
-        let is_awaited = move |id: &RelationId| views[id].build.as_ref().is_some_and(|build| !build.is_unawaited);
-        let are_any_awaited = unfinished.iter().any(is_awaited);
-        let needs_room = move |id: &RelationId| {
-            views[id].overrun().is_none_or(|cause| cause == Overrun::Overload) && (is_awaited(id) || !are_any_awaited)
+    fn urgent(&self, views: &Views, unfinished: &[(&RelationId, &View)], state: &State) -> Vec<RelationId> {
+        let is_awaited = |view: &View| view.build.as_ref().is_some_and(|build| !build.is_unawaited);
+        let are_any_awaited = unfinished.iter().any(|(_, view)| is_awaited(view));
+        let needs_room = |view: &View| {
+            view.overrun().is_none_or(|cause| cause == Overrun::Overload) && (is_awaited(view) || !are_any_awaited)
         };
-        let is_scarce = unfinished.iter().any(|id| needs_room(id) && self.is_losing_ground(&views[id], state));
-        // Steps of a lower rank keep none out, as the executor has them wait. A new view that would wait so takes a turn instead.
-        let has_slot = move |&(rank, _): &(usize, _)| {
-            let ranked = || self.running.iter().filter(|it| it.rank.is_some());
-            ranked().filter(|other| other.rank <= Some(rank)).count() < self.max_urgent_steps()
-                && ranked().count() < 2 * self.max_own_steps()
-        };
-        let (mut urgent, others): (Vec<_>, Vec<_>) = unfinished.iter().copied().partition(is_urgent);
-        urgent.sort_by_cached_key(|&id| self.urgent_place(views, id));
-        let returning = others.into_iter().filter(move |id| is_scarce && needs_room(id));
-        urgent.into_iter().chain(returning).enumerate().filter(has_slot)
+        let is_scarce = unfinished.iter().any(|(_, view)| needs_room(view) && self.is_losing_ground(view, state));
+        let (mut urgent, mut returning) = (Vec::new(), Vec::new());
+        for &(&id, view) in unfinished {
+            match self.urgent_place(views, id, view) {
+                Some(place) => urgent.push((place, id)),
+                None => returning.extend((is_scarce && needs_room(view)).then_some(id)),
+            }
+        }
+        urgent.sort();
+        urgent.into_iter().map(|(_, id)| id).chain(returning).collect()
+    }
+
+    /// Whether the view with this `rank` among the urgent ones may start a step. Steps of a lower rank keep none out, as the executor
+    /// has them wait. A new view that would wait so takes a turn instead.
+    fn has_urgent_slot(&self, rank: usize) -> bool {
+        let ranked = || self.running.iter().filter(|it| it.rank.is_some());
+        ranked().filter(|other| other.rank <= Some(rank)).count() < self.max_urgent_steps()
+            && ranked().count() < 2 * self.max_own_steps()
     }
 
     /// Whether a view is behind for the cost of its changes. One that only has long scans under way is better served by turns, in
@@ -268,12 +293,11 @@ impl Scheduler {
     }
 
     /// If a view is urgent: the trailing view whose readers wait for it, and the time that its steps have had. The least go first.
-    fn urgent_place(&self, views: &Views, id: RelationId) -> Option<(RelationId, Duration)> {
-        let build =
-            views[&id].build.as_ref().filter(|build| build.step_time < URGENT_TIME * self.host.threads as u32)?;
-        let awaited = build.relieves.unwrap_or(id);
-        (!matches!(views.get(&awaited)?.overrun()?, Overrun::Overload | Overrun::OwnerLimit))
-            .then_some((awaited, build.step_time))
+    fn urgent_place(&self, views: &Views, id: RelationId, view: &View) -> Option<(RelationId, Duration)> {
+        let build = view.build.as_ref().filter(|build| build.step_time < URGENT_TIME * self.host.threads as u32)?;
+        let overrun = build.relieves.map_or(build.overrun, |awaited| views.get(&awaited)?.overrun())?;
+        (!matches!(overrun, Overrun::Overload | Overrun::OwnerLimit))
+            .then_some((build.relieves.unwrap_or(id), build.step_time))
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any, or if what a view has received may no longer hold it up.
@@ -355,13 +379,13 @@ impl Scheduler {
         (self.host.tuning.output_bytes as usize / 2 / self.host.tuning.step_bytes()).max(2)
     }
 
-    /// Whether a step of this `view` may start on the worker's own threads. A step can't end within a page, which may take
-    /// seconds. So those that have overstayed their turn don't keep out a view that has no step running.
-    fn has_slot_for(&self, view: RelationId) -> bool {
+    /// Whether a step of this `view`, or with none of any, may start on the worker's own threads. A step can't end within a page,
+    /// which may take seconds. So those that have overstayed their turn don't keep out a view that has no step running.
+    fn has_slot_for(&self, view: Option<RelationId>) -> bool {
         let own = || self.slots().filter(|running| running.scanner.is_none());
         let is_left_out = self.slots().count() < MAX_CONCURRENT_STEPS
             && own().count() <= self.steps_that_fit()
-            && !self.running.iter().any(|running| running.view == view && running.scanner.is_none());
+            && !self.running.iter().any(|running| Some(running.view) == view && running.scanner.is_none());
         let counted = || own().filter(|running| !is_left_out || self.lags.now() < running.began + ENOUGH_TIME);
         let urgent = counted().filter(|running| running.rank.is_some()).count();
         counted().count() - urgent.saturating_sub(self.max_urgent_steps()) < self.max_own_steps()
@@ -523,7 +547,7 @@ impl Scheduler {
         let other = scanner.clone().or(other).map(remote);
         let class = if rank.is_some() { Class::CatchUps } else { Class::Backfills };
         // Ranks shift as views finish, and ids don't.
-        let place = self.urgent_place(views, *view).map_or(view.0 | 1 << 31, |(awaited, _)| awaited.0);
+        let place = self.urgent_place(views, *view, &views[view]).map_or(view.0 | 1 << 31, |(awaited, _)| awaited.0);
         let background = self.host.background.for_class(class).behind_by(HANDICAP * rank.map_or(0, |_| place));
         let mut host = Host { background, ..self.host.in_background() };
         host.broadcasts.rent = build.rents.get(&claims[0].flow).cloned();
@@ -622,6 +646,20 @@ impl Running {
 /// About how many of a backfill's partitions have `rows` out of `all_rows`; one at least.
 fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
     (rows * backfill.progress().partitions().len()).div_ceil(all_rows.max(1) as usize).max(1)
+}
+
+/// The choice of the first in `line` that has one, among those at its head that `may_choose`. Those before that one leave the line.
+fn first_in_line<V: Copy, T>(
+    line: &mut VecDeque<V>,
+    may_choose: impl Fn(&V) -> bool,
+    choose: impl Fn(V) -> Option<T>,
+) -> Option<T> {
+    loop {
+        if let choice @ Some(_) = choose(*line.front().filter(|first| may_choose(first))?) {
+            return choice;
+        }
+        line.pop_front();
+    }
 }
 
 /// The sorted `views` in the order of their turns, when `last` has just had one.

@@ -15,13 +15,14 @@ use seamline_store::Catalogs;
 use seamline_store::log::Entry;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
 use super::catalog::LatestCatalog;
 use super::clocks::{self, Clocks};
 use super::collect::{Collector, Published};
+use super::inputs::Inputs;
 use super::lookups::Lookups;
 use super::phases::PhaseClock;
 use super::scrub::Scrubber;
@@ -64,9 +65,6 @@ impl Coordinator {
         let leader = leader.skipping(skipped.unwrap_or(entry.cluster.epochs_to_skip()));
         let measure_outage = || (self.environment.machine_uptime)()?.since(entry.commit.as_ref()?.machine_uptime?);
         let leader = leader.after_outage(measure_outage().unwrap_or_default());
-        let stored = catalogs.last();
-        let grants = entry.commit.iter().flat_map(|last| stored.date_grants(last.epoch));
-        let leader = leader.replanning(replan(&stored, self.bind).into_iter().chain(grants).collect());
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
@@ -101,17 +99,15 @@ impl Coordinator {
     async fn decide(
         &self,
         mut leader: Leader,
-        mut inputs: mpsc::Receiver<Input>,
+        inputs: mpsc::Receiver<Input>,
         to_record: mpsc::Sender<Record>,
         reads: &watch::Sender<Reads>,
         Term { clocks, phases, .. }: &Term,
     ) -> Infallible {
-        let start = Instant::now();
+        let (start, mut inputs, mut debt) = (Instant::now(), Inputs::new(inputs), Duration::ZERO);
         let mut links: BTreeMap<LinkId, Sender> = BTreeMap::new();
         loop {
-            let deadline = start + leader.deadline();
-            let input = if Instant::now() < deadline { timeout_at(deadline, inputs.recv()).await.ok() } else { None };
-            let (event, sender) = input.flatten().unwrap_or((Event::Tick, None));
+            let (event, sender) = inputs.next(start + leader.deadline()).await.unwrap_or((Event::Tick, None));
             let own_wall = (self.environment.clock)();
             let now = Now { elapsed: start.elapsed(), wall: clocks.agreed(own_wall), own_wall };
             match &event {
@@ -121,9 +117,11 @@ impl Coordinator {
                 _ => {}
             }
             phases.hearing(&event);
-            for action in leader.step(now, event) {
+            leader.note_unread_inputs(inputs.are_waiting());
+            for action in self.environment.hooks.step(&mut leader, (now, event), &mut debt).await {
                 let record = |record| assert!(to_record.try_send(record).is_ok(), "one write to the log at a time");
                 match action {
+                    Action::Send(_, FromLeader::Leading) if !inputs.take_has_caught_up() => {}
                     Action::Send(to, mut message) => {
                         phases.sending(&to, &mut message);
                         if let FromLeader::Status(_, status) = &mut message
@@ -162,7 +160,11 @@ impl Coordinator {
         published: &watch::Sender<Option<Arc<Published>>>,
     ) {
         let (mut last_generation, mut planner) = (Generation(0), PhysicalPlanner::default());
-        let claim = entry.number;
+        let (claim, stored) = (entry.number, catalogs.last());
+        let mut replanning = replan(&stored, self.bind).await;
+        replanning.extend(entry.commit.iter().flat_map(|last| stored.date_grants(last.epoch)));
+        drop(stored);
+        let _ = events.send((Event::Replanned(replanning), None)).await;
         while let Some(record) = records.recv().await {
             let is_takeover = entry.number == claim;
             let began = Instant::now();
@@ -294,7 +296,7 @@ impl Coordinator {
         };
         let Proposal { generation, epoch, .. } = *proposal;
         let name = ObjectName::new(generation, ObjectName::COORDINATOR, epoch.0);
-        let catalog = planner.complete(catalog, &*self.compiler);
+        let catalog = planner.complete(catalog, &*self.compiler).await;
         loop {
             match catalogs.write(&self.bucket, name, &catalog).await {
                 Ok(layers) => return layers,

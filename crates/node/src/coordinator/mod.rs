@@ -5,6 +5,7 @@
 mod catalog;
 mod clocks;
 mod collect;
+mod inputs;
 mod lead;
 mod lookups;
 mod phases;

@@ -17,7 +17,7 @@ use seamline_core::write::Put;
 use seamline_core::{Addresses, RelationId, ipc};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
-use seamline_node::{Connection, Coordinator, Environment, Network, Settings, Worker};
+use seamline_node::{Connection, Coordinator, Environment, Hooks, Network, Settings, Worker};
 use seamline_store::log::CommitLog;
 use seamline_store::{Bucket, Class, Executor, Store};
 use tokio::io::{copy_bidirectional, duplex};
@@ -134,7 +134,7 @@ impl Rig {
         Worker::start(name.into(), addresses(name, &environment), host, environment)
     }
 
-    async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
+    pub async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
         Self::start_on(Bucket::new(Arc::new(object_store::memory::InMemory::new())), None, key, start_nodes).await
     }
 
@@ -176,12 +176,16 @@ impl Rig {
     }
 
     pub fn coordinator_with(&self, name: &'static str, settings: Settings) -> Arc<Coordinator> {
+        self.coordinator_with_hooks(name, settings, Hooks::default())
+    }
+
+    pub fn coordinator_with_hooks(&self, name: &'static str, settings: Settings, hooks: Hooks) -> Arc<Coordinator> {
         Arc::new(Coordinator::new(
             name.into(),
             name.into(),
             settings,
             self.bucket.clone(),
-            self.environment(name),
+            Environment { hooks, ..self.environment(name) },
             Arc::new(Ops),
         ))
     }

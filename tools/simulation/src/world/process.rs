@@ -27,7 +27,7 @@ const CRAWLING_TURN: Duration = Duration::from_millis(200);
 const DAWN: Duration = Duration::from_secs(1_800_000_000);
 
 impl Node {
-    pub(super) fn nudge(&self) {
+    pub fn nudge(&self) {
         self.has_news.store(true, Ordering::Relaxed);
     }
 

@@ -129,7 +129,7 @@ impl Placer {
 }
 
 /// How many partitions each member has.
-fn shares((names, ownership): Members) -> Vec<usize> {
+pub(crate) fn shares((names, ownership): Members) -> Vec<usize> {
     let mut shares = vec![0; names.len()];
     (0..).take(ownership.partition_count()).for_each(|partition| shares[ownership.owner(partition)] += 1);
     shares
@@ -141,5 +141,6 @@ fn anchors<'a>((names, ownership): Members<'a>) -> impl Iterator<Item = (&'a str
 }
 
 fn places_among(members: &[&str], successors: &[&str]) -> Vec<Option<WorkerIndex>> {
-    members.iter().map(|member| successors.iter().position(|it| it == member)).collect()
+    let places = BTreeMap::from_iter(successors.iter().zip(0..));
+    members.iter().map(|member| places.get(member).copied()).collect()
 }

@@ -109,11 +109,12 @@ pub(super) fn second_homes(ownership: &Ownership, zones: &[Zone]) -> Vec<WorkerI
     let mut ring = Vec::from_iter(arcs(ownership, workers).into_iter().zip(0..workers));
     ring.sort();
     let mut homes = vec![0; ownership.partition_count()];
+    let reach = if zones.iter().all(|zone| zones::is_shared(zones[0], *zone)) { 0 } else { workers };
     for (place, (arc, owner)) in ring.iter().enumerate() {
         let (first, second) = arc.split_at(arc.len().div_ceil(2));
         for (half, step) in [(first, workers - 1), (second, 1)] {
             let neighbour = |distance: usize| ring[(place + distance * step) % workers].1;
-            let abroad = (1..workers).map(neighbour).find(|&it| !zones::is_shared(zones[*owner], zones[it]));
+            let abroad = (1..reach).map(neighbour).find(|&it| !zones::is_shared(zones[*owner], zones[it]));
             half.iter().for_each(|&partition| homes[usize::from(partition)] = abroad.unwrap_or(neighbour(1)));
         }
     }
