@@ -3,6 +3,7 @@
 import time
 
 import pytest
+
 from harness.cluster import RESUME_S
 from harness.loads import USUAL
 from harness.staleness import Pulse
