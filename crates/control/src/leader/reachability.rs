@@ -8,6 +8,7 @@
 //! Invariant: no two of the workers that [`Reachability::connected`] picks have a known cut between them, and it picks
 //! at least one. So each failed dial shrinks the choice, and no cut can stall commits for long.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use crate::message::Dials;
 /// How long a failed dial is held against two workers before a check may clear it. This bounds how often a flapping
 /// network causes recoveries.
 const CUT_REMEMBERED_FOR: Duration = Duration::from_secs(15);
+/// The most checks that one step asks for. Each lists all workers.
+const MAX_NEW_CHECKS: usize = 32;
 
 /// What the leader knows of the connections among workers.
 #[derive(Default)]
@@ -26,6 +29,10 @@ pub(crate) struct Reachability {
     cuts: BTreeMap<(LinkId, LinkId), Duration>,
     /// The same pairs, each the other way round.
     reversed_cuts: BTreeSet<(LinkId, LinkId)>,
+    /// How often a pair has been added to those or removed.
+    change_count: u64,
+    /// The last answer of [`Self::connected`], after its question. Cuts may be as many as the workers squared, and seldom change.
+    last_pick: RefCell<(Question, Vec<LinkId>)>,
     /// The workers that are to be asked for a check.
     wanted: BTreeSet<LinkId>,
     /// The workers that have been asked, each with the peers that it was given.
@@ -35,6 +42,9 @@ pub(crate) struct Reachability {
     /// When a generation last failed for a reason that names no peer.
     failed_at: Option<Duration>,
 }
+
+/// The [`Reachability::change_count`], and the workers to pick from, each with whether it is a member.
+type Question = (u64, Vec<(LinkId, bool)>);
 
 impl Reachability {
     pub(crate) fn add_newcomer(&mut self, worker: LinkId) {
@@ -80,7 +90,7 @@ impl Reachability {
 
     fn note_cut(&mut self, from: LinkId, to: LinkId, now: Duration) {
         self.cuts.insert((from, to), now);
-        self.reversed_cuts.insert((to, from));
+        self.change_count += u64::from(self.reversed_cuts.insert((to, from)));
     }
 
     /// Forgets those of a worker's failed dials whose time `is_old`.
@@ -88,6 +98,7 @@ impl Reachability {
         for (from, to) in Vec::from_iter(self.cuts_of(worker).filter(|cut| is_old(self.cuts[cut]))) {
             self.cuts.remove(&(from, to));
             self.reversed_cuts.remove(&(to, from));
+            self.change_count += 1;
         }
     }
 
@@ -105,9 +116,12 @@ impl Reachability {
     ) -> Vec<(LinkId, Vec<LinkId>)> {
         let may_be_cleared =
             |worker: &LinkId| self.cuts_of(*worker).all(|cut| now >= self.cuts[&cut] + CUT_REMEMBERED_FOR);
-        let mut due = BTreeSet::from_iter(left_out.iter().copied().filter(may_be_cleared));
-        due.extend(self.wanted.extract_if(.., |worker| !self.checking.contains_key(worker)));
-        due.retain(|worker| !self.checking.contains_key(worker));
+        let is_free = |worker: &LinkId| !self.checking.contains_key(worker);
+        let returning =
+            left_out.iter().copied().filter(|it| is_free(it) && !self.wanted.contains(it) && may_be_cleared(it));
+        let due =
+            BTreeSet::from_iter(self.wanted.iter().copied().filter(is_free).chain(returning).take(MAX_NEW_CHECKS));
+        self.wanted.retain(|worker| !due.contains(worker));
         let peers_of = |worker| Vec::from_iter(workers.iter().copied().filter(|peer| *peer != worker));
         let checks = Vec::from_iter(due.into_iter().map(|worker| (worker, peers_of(worker))));
         self.checking.extend(checks.iter().cloned());
@@ -146,24 +160,33 @@ impl Reachability {
         if !self.has_cuts() {
             return workers.to_vec();
         }
-        let mut cut_from = BTreeMap::from_iter(workers.iter().map(|worker| (*worker, BTreeSet::new())));
-        let mut undialable = BTreeSet::new();
-        for &(from, to) in self.cuts.keys() {
-            if cut_from.contains_key(&from) && cut_from.contains_key(&to) {
-                cut_from.entry(from).or_default().insert(to);
-                cut_from.entry(to).or_default().insert(from);
-                undialable.insert(to);
-            }
+        let question = (self.change_count, Vec::from_iter(workers.iter().map(|&it| (it, is_member(it)))));
+        let last = &mut *self.last_pick.borrow_mut();
+        if last.0 != question {
+            let picked = self.pick(&question.1);
+            *last = (question, picked);
         }
-        let mut by_merit = workers.to_vec();
-        by_merit.sort_by_key(|worker| (cut_from[worker].len(), !is_member(*worker), undialable.contains(worker)));
-        let mut picked = BTreeSet::new();
-        for worker in by_merit {
-            if cut_from[&worker].is_disjoint(&picked) {
-                picked.insert(worker);
-            }
+        last.1.clone()
+    }
+
+    fn pick(&self, workers: &[(LinkId, bool)]) -> Vec<LinkId> {
+        let places = BTreeMap::from_iter(workers.iter().enumerate().map(|(place, (worker, _))| (*worker, place)));
+        let (mut cut_from, mut is_undialable) = (vec![Vec::new(); workers.len()], vec![false; workers.len()]);
+        for (&from, &to) in self.cuts.keys().filter_map(|(from, to)| places.get(from).zip(places.get(to))) {
+            cut_from[from].push(to);
+            cut_from[to].push(from);
+            is_undialable[to] = true;
         }
-        workers.iter().copied().filter(|worker| picked.contains(worker)).collect()
+        for peers in &mut cut_from {
+            peers.sort();
+            peers.dedup();
+        }
+        let (mut by_merit, mut is_picked) = (Vec::from_iter(0..workers.len()), vec![false; workers.len()]);
+        by_merit.sort_by_key(|&place| (cut_from[place].len(), !workers[place].1, is_undialable[place]));
+        for place in by_merit {
+            is_picked[place] = !cut_from[place].iter().any(|&peer| is_picked[peer]);
+        }
+        workers.iter().zip(is_picked).filter(|(_, is_picked)| *is_picked).map(|((worker, _), _)| *worker).collect()
     }
 
     /// The failed dials by or to a worker, in order.

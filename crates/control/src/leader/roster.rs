@@ -20,6 +20,8 @@ use crate::{Action, LinkId, Reads};
 const ABSENCE: Duration = Duration::from_secs(20);
 /// How long workers have to find a new leader, before their reads of its own commits are no longer protected unheard.
 const ARRIVAL: Duration = Duration::from_secs(3);
+/// For how many workers that are cut off one step lists the peers that they can dial.
+const MAX_OWN_LISTS: usize = 16;
 
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
@@ -51,6 +53,8 @@ pub(crate) struct Roster {
     by_name: BTreeMap<String, LinkId>,
     /// What most workers were last told with [`FromLeader::LivePeers`]. They share it, so that each is compared by its address.
     live_peers: Arc<BTreeSet<PeerAddress>>,
+    /// The worker that is cut off, and whose own list was last made.
+    last_told_apart: LinkId,
     /// The smallest of the `veterans`, connected or lost. Nothing says that any other worker will come back.
     pub(crate) smallest: Option<SmallestWorkers>,
     /// The names of the workers that are known to have been members.
@@ -74,6 +78,7 @@ impl Roster {
             nodes: BTreeMap::new(),
             by_name: BTreeMap::new(),
             live_peers: Arc::default(),
+            last_told_apart: LinkId(0),
             health: Health::new(),
             gate: Gate::default(),
             reachability: Reachability::default(),
@@ -200,17 +205,21 @@ impl Roster {
         let (readers, cut_off) = (self.readers(), self.cut_off());
         let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
         let is_live = |link: &&LinkId| !cut_off.contains(link) && !self.is_quarantined(**link);
-        let live = BTreeSet::from_iter(readers.iter().filter(is_live).map(address));
+        let live_links = Vec::from_iter(readers.iter().filter(is_live).copied());
+        let live = BTreeSet::from_iter(live_links.iter().map(address));
         let live = if live == *self.live_peers { self.live_peers.clone() } else { Arc::new(live) };
-        let (apart, together): (Vec<_>, Vec<_>) = readers.iter().partition(|reader| cut_off.contains(*reader));
+        let (apart, together): (Vec<LinkId>, Vec<_>) = readers.iter().partition(|reader| cut_off.contains(*reader));
         let is_told = |link: &LinkId| self.nodes[link].live_peers.as_ref().is_some_and(|it| Arc::ptr_eq(it, &live));
         let mut news = vec![(live.clone(), Vec::from_iter(together.into_iter().filter(|link| !is_told(link))))];
-        for reader in apart {
-            let (mut peers, told) = (live.clone(), &self.nodes[&reader].live_peers);
-            for (_, to) in self.reachability.cuts_of(reader).filter(|(from, _)| *from == reader) {
-                Arc::make_mut(&mut peers).remove(&self.nodes[&to].introduction.addresses.peer);
-            }
-            news.extend((told.as_ref() != Some(&peers)).then(|| (peers, vec![reader])));
+        // Each of the others has a list of its own, so a step makes only a few, and the next steps go on from there.
+        let (before, after) = apart.split_at(apart.partition_point(|reader| *reader <= self.last_told_apart));
+        for &reader in after.iter().chain(before).take(MAX_OWN_LISTS) {
+            let undialable = self.reachability.cuts_of(reader).filter(|(from, _)| *from == reader);
+            let undialable = BTreeSet::from_iter(undialable.map(|(_, to)| to));
+            let dialable = live_links.iter().filter(|link| !undialable.contains(link));
+            let peers = Arc::new(BTreeSet::from_iter(dialable.map(address)));
+            news.extend((self.nodes[&reader].live_peers.as_ref() != Some(&peers)).then(|| (peers, vec![reader])));
+            self.last_told_apart = reader;
         }
         self.live_peers = live;
         for (peers, readers) in news.into_iter().filter(|(_, readers)| !readers.is_empty()) {

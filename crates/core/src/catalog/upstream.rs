@@ -3,22 +3,20 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, Weak};
 
-use super::view::View;
 use crate::RelationId;
 use crate::plan::Plan;
 
-/// The last answer of [`View::upstream`], with the plan that it is of.
+/// The last [`Plan::upstream`] that was asked for, with its plan.
 ///
 /// It can't go stale. While it points to a plan, no other gets that address, and [`Arc::make_mut`] moves the plan before it changes it.
 #[derive(Default)]
 pub struct UpstreamCache(Mutex<(Weak<Plan>, Vec<RelationId>)>);
 
-impl View {
-    /// The tables and views that its plan reads, each once.
-    pub fn upstream(&self) -> Vec<RelationId> {
-        let (plan, upstream) = &mut *self.upstream_cache.0.lock().expect("walking a plan doesn't panic");
-        if plan.as_ptr() != Arc::as_ptr(&self.plan) {
-            (*plan, *upstream) = (Arc::downgrade(&self.plan), self.plan.upstream());
+impl UpstreamCache {
+    pub(super) fn of(&self, plan: &Arc<Plan>) -> Vec<RelationId> {
+        let (known, upstream) = &mut *self.0.lock().expect("walking a plan doesn't panic");
+        if known.as_ptr() != Arc::as_ptr(plan) {
+            (*known, *upstream) = (Arc::downgrade(plan), plan.upstream());
         }
         upstream.clone()
     }
@@ -51,10 +49,11 @@ mod tests {
     fn a_plan_that_is_changed_in_place_or_replaced_is_walked_again() {
         let [a, b, c] = [2, 3, 4].map(RelationId);
         let scan = |relation| Plan::Scan { relation, columns: Vec::new() };
-        let view = View::new(Default::default(), scan(a));
-        assert_eq!(view.upstream(), [a]);
-        let view = view.reading(&[(a, b)].into());
-        assert_eq!(view.upstream(), [b]);
-        assert_eq!(View { plan: Arc::new(scan(c)), ..view }.upstream(), [c]);
+        let (cache, mut plan) = (UpstreamCache::default(), Arc::new(scan(a)));
+        assert_eq!(cache.of(&plan), [a]);
+        *Arc::make_mut(&mut plan) = scan(b);
+        assert_eq!(cache.of(&plan), [b]);
+        drop(plan);
+        assert_eq!(cache.of(&Arc::new(scan(c))), [c]);
     }
 }

@@ -180,6 +180,11 @@ impl View {
         }
     }
 
+    /// The tables and views that its plan reads, each once.
+    pub fn upstream(&self) -> Vec<RelationId> {
+        self.upstream_cache.of(&self.plan)
+    }
+
     /// Whether it is backfilling or ready.
     pub fn has_state(&self) -> bool {
         matches!(self.state, ViewState::Backfilling { .. } | ViewState::Ready { .. })
