@@ -34,7 +34,7 @@ Three things needed care:
 
 - **Overflow.** A view's totals may be pending only while no sum can overflow. Each view's part of a bundle now has the bit length of its largest sum in its header.
 - **Atomicity.** An arrangement's runs and its logged rows lie under its one lock. So a flush that meets a fold halfway lists each arrangement right, and needs no lock on the log.
-- **Damage.** Recovery goes on without a record that it can't read, and keeps listing it. The owner gives each of its arrangements a run that fails to read, and tries the record again at each fold.
+- **Damage.** Recovery goes on without a record that it can't read, and keeps listing it. The owner gives each of its arrangements a run that fails to read, and tries the record again at each fold. That gave wrong rows, and [has been replaced](lost-records.md).
 
 ## Measured
 

@@ -1,10 +1,13 @@
 """The documented alert and the console's headline show each kind of staleness that a client can see."""
 
 import os
+import secrets
 import signal
+import threading
 import time
 
 import pyarrow as pa
+import pytest
 from playwright.sync_api import expect
 
 from clients.test_watching import metrics, page
@@ -98,6 +101,70 @@ def test_a_followed_table_that_lags_sets_off_the_alert(stack, launch):
     stack.callback(os.kill, sender, signal.SIGCONT)
     upstream.sql("INSERT INTO t VALUES (1)")
     until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the alert fires")
+
+
+def throttle_a_topic(stack, mock):
+    """Returns what narrows the link to the broker, so that a table falls ever further behind the topic `t`."""
+    relay, stop = stack.enter_context(Relay()), threading.Event()
+    mock.create("t", 1)
+    mock.lead("t", 0, 1)
+    mock.send("t", [{"pad": ""}])
+    relay.port, relay.piece_bytes = mock.advertise(1, relay.address), 4096
+
+    def produce():
+        while not stop.wait(0.1):
+            mock.send("t", [{"pad": secrets.token_urlsafe(600)} for _ in range(8)])
+
+    def start():
+        relay.drops = lambda _, data, is_request: not is_request and time.sleep(len(data) / 10_000)
+        stack.callback(in_background(produce).result)
+        stack.callback(stop.set)
+
+    return start
+
+
+NEW_GENERATIONS = {
+    "drain": lambda cluster: cluster.stop(cluster.workers[1], signal.SIGTERM),
+    "join": lambda cluster: cluster.join("worker-new"),
+    "new leader": lambda cluster: cluster.stop(cluster.leader(), signal.SIGKILL),
+}
+
+
+@pytest.mark.parametrize("change", NEW_GENERATIONS)
+def test_the_alert_goes_on_firing_for_a_lagging_kafka_table_in_a_new_generation(mock, stack, launch, change):
+    start = throttle_a_topic(stack, mock)
+    cluster = launch(workers=2, coordinators=2)
+    cluster.sql(f"CREATE TABLE t (pad text) {mock.source('t')}")
+    until(lambda: cluster.value("SELECT lag_seconds FROM seamline.sources") is not None, "its lag is known")
+    start()
+    until(lambda: (cluster.value("SELECT lag_seconds FROM seamline.sources") or 0) > PROMISE_S + 1, "it lags")
+    before = len(cluster.logged("has committed"))
+    NEW_GENERATIONS[change](cluster)
+    until(lambda: len(cluster.logged("has committed")) > before, "a new generation has committed")
+    if change == "new leader":
+        until(lambda: gauge(cluster, "staleness") > PROMISE_S, "the new leader has waited that long for a lag")
+    for _ in range(6):
+        time.sleep(0.5)
+        patiently(cluster.sql, "FLUSH")
+        assert (
+            until(lambda: metrics(cluster.workers[0]).get(("seamline_staleness_seconds",)), "there is a sample")
+            > PROMISE_S
+        )
+
+
+def test_the_alert_goes_on_firing_for_a_followed_table_whose_stream_cannot_start_again(stack, launch):
+    (upstream := stack.enter_context(Upstream())).sql("CREATE TABLE t (n int PRIMARY KEY)")
+    cluster = launch(workers=2)
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    until(lambda: cluster.value("SELECT lag_seconds < 2 FROM seamline.sources"), "its lag is known")
+    [[sender]] = upstream.sql("SELECT active_pid FROM pg_replication_slots WHERE active AND NOT temporary")
+    os.kill(sender, signal.SIGSTOP)
+    stack.callback(os.kill, sender, signal.SIGCONT)
+    upstream.sql("INSERT INTO t VALUES (1)")
+    until(lambda: gauge(cluster, "staleness") > PROMISE_S + 1, "the alert fires")
+    NEW_GENERATIONS["drain"](cluster)
+    patiently(cluster.pass_commits, 2)
+    assert gauge(cluster, "staleness") > PROMISE_S
 
 
 def test_the_chart_shows_a_view_that_trailed_before_the_page_was_opened_and_before_a_restart(launch, page):

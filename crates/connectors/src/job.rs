@@ -98,8 +98,9 @@ impl Job {
     pub fn report_lag(&self, relation: RelationId, complete_at: Option<Instant>, messages: Option<u64>) {
         let (now, mut lags) = (Instant::now(), self.lags.lock());
         let (since, due) = lags.entry(relation).or_insert((None, now));
+        let is_first_bound = since.is_none() && complete_at.is_some();
         *since = complete_at.or(*since);
-        if now >= *due {
+        if now >= *due || is_first_bound {
             *due = now + LAG_REPORT_PAUSE;
             let age = since.map_or(Duration::MAX, |since| now - since);
             self.source_writer.report_lag(relation, Some(Lag { age, messages }));

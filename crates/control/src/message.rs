@@ -196,9 +196,9 @@ pub enum Progress {
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
     Unreachable(String),
-    /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or this view's
-    /// work has, or has panicked too late in the epoch for it to trail. `Failed` follows.
-    Impasse(Option<RelationId>, Error),
+    /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or these views' state
+    /// can't be taken over, or their work has panicked too late in the epoch for them to trail. `Failed` follows.
+    Impasse(Vec<RelationId>, Error),
     /// It can't go on, for this reason.
     Failed(String),
     /// How far its part of this source or sink is behind, or that it has no part.
@@ -266,6 +266,8 @@ pub struct Start {
     pub skipped_epochs: u64,
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,
+    /// The views whose state the first barrier drops, as they have kept an earlier generation from running.
+    pub discarded: Vec<RelationId>,
     /// It need not be a member.
     pub largest_workers: LargestWorkers,
     /// See [`Commit::smallest_workers`].

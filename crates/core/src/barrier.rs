@@ -124,6 +124,8 @@ pub struct EpochReport {
     pub outgrown: Vec<Outgrown>,
     /// While there are any [shadows](crate::catalog::Shadow), the views for which it holds rows that may be errors.
     pub failing: Vec<RelationId>,
+    /// The views that it has just found to have damaged runs.
+    pub damaged: BTreeSet<RelationId>,
     /// How many threads it runs epochs on.
     pub threads: usize,
     /// The room that is left in the store, if it has an end.

@@ -148,7 +148,7 @@ pub struct Addresses {
 pub struct Upload {
     /// The manifest that lists that state.
     pub manifest: Extent,
-    /// The views for which the worker holds rows that may be errors.
+    /// The views for which the worker holds rows that may be errors, or runs that may be damaged.
     pub failing: Vec<RelationId>,
     /// Every object that the manifest names, or that the worker is still using or writing; but for those of `changelog_segments`.
     pub held: Vec<ObjectName>,

@@ -1,6 +1,7 @@
 //! What one worker can ask of another outside epochs. A request names immutable data and nothing else, so any worker,
-//! of any generation, gives the same answer; only a profile also has the answering worker's own accounts.
+//! of any generation, gives the same answer; only a profile also has the answering worker's own accounts, and only the damage that it has met is found.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use seamline_core::cluster::Sample;
-use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
+use seamline_core::{Error, Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
 use seamline_store::{ArrangementId, History, retry};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -67,6 +68,8 @@ pub(crate) enum Ask {
     Profile(RelationId, Extent),
     /// The bytes of each arrangement in this manifest.
     Storage(Extent),
+    /// Which of these views have damaged runs in this manifest.
+    Damage(BTreeSet<RelationId>, Extent),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +81,7 @@ pub(crate) enum Reply {
     Sample(Sample),
     Profile(Profile),
     Storage(Vec<(ArrangementId, u64)>),
+    Damage(BTreeMap<RelationId, Error>),
 }
 
 /// Reaches other workers.
@@ -110,6 +114,12 @@ async fn serve_large(host: &Host, ask: Ask) -> Result<Response> {
         Ask::Storage(manifest) => {
             let manifest = host.store.manifest(manifest).await?;
             Reply::Storage(manifest.sizes().map(|(id, _, bytes)| (id, bytes)).collect())
+        }
+        Ask::Damage(views, manifest) => {
+            let bucket = host.store.bucket();
+            let mut segments = host.store.manifest(manifest).await?.segments_in(&bucket.suspects());
+            segments.retain(|(relation, _)| views.contains(relation));
+            Reply::Damage(bucket.damaged_among(segments).await.into_iter().map(|(view, _, it)| (view, it)).collect())
         }
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {

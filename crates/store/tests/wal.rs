@@ -223,7 +223,7 @@ async fn a_record_follows_its_partitions_through_several_owners() {
 }
 
 #[tokio::test]
-async fn a_lost_record_fails_only_its_own_arrangements_and_only_until_it_is_put_back() {
+async fn a_lost_record_removes_just_its_own_relations_and_no_later_commit_has_a_trace_of_it() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Store::new(Bucket::open(folder.path().to_str().unwrap()).unwrap(), None).unwrap();
     let (store, sizes) = (open(), WalSizes { commits: 3, ..WalSizes::default() });
@@ -234,25 +234,24 @@ async fn a_lost_record_fails_only_its_own_arrangements_and_only_until_it_is_put_
     let upload = commit(&mut state).await;
     drop(state);
     let file = folder.path().join(format!("objects/{}", first.wal_runs().objects().next().unwrap()));
-    let bytes = std::fs::read(&file).unwrap();
     std::fs::remove_file(&file).unwrap();
 
     let store = open();
+    assert!(committed(&store, &upload, 3).await.unwrap_err().is_damage());
+    assert_eq!(committed(&store, &upload, 5).await.unwrap(), model[&id(5)]);
     let mut state = worker(&store, 2, sizes);
     state.adopt(&store.manifest(upload.manifest).await.unwrap(), &all_partitions(), &all_partitions());
-    state.read_wal().await.unwrap();
+    let lost = state.read_wal().await.unwrap();
+    assert!(lost.keys().copied().eq((0..4).map(|view| id(view).relation)));
+    assert!(lost.values().all(|error| error.message.contains(file.file_name().unwrap().to_str().unwrap())));
+    for view in 0..4 {
+        model.remove(&id(view));
+        state.create(id(view), Arc::new(layout()));
+    }
     for _ in 0..2 * sizes.commits {
         change(rng, &mut state, &mut model, 0..VIEWS);
-        let upload = commit(&mut state).await;
-        assert!(committed(&store, &upload, 3).await.unwrap_err().is_damage());
-        assert!(totals(&store, Some(state.trace(id(3)))).await.unwrap_err().is_damage());
-        assert_eq!(committed(&store, &upload, 5).await.unwrap(), model[&id(5)]);
+        check(store.bucket(), &commit(&mut state).await, &model).await;
     }
-
-    std::fs::write(&file, bytes).unwrap();
-    while !store.manifest(commit(&mut state).await.manifest).await.unwrap().wal_runs().is_blank() {}
-    check(store.bucket(), &commit(&mut state).await, &model).await;
-    assert_eq!(totals(&store, Some(state.trace(id(3)))).await.unwrap(), model[&id(3)]);
 }
 
 /// Records outlive an upgrade, so this changes only with the version of their encoding.

@@ -14,6 +14,7 @@ use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
 use seamline_store::{Bucket, Paging, Sizes, Store, WalSizes};
 use tokio::task::JoinHandle;
 
+use crate::audit::stored::may_be_damaged;
 use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
@@ -148,6 +149,11 @@ impl Cluster {
         self.shape.tuning.position_bytes = dice::pick(&[11, 12, 15, 20, 25, key_prefix + 22, key_prefix + 40]);
         self.shape.tuning.put_bytes *= 8;
         self.shape.is_evolving = true;
+    }
+
+    /// Has every change to a view go through the WAL, before any node has started.
+    pub fn log_all_views(&mut self) {
+        self.shape.tuning.sizes.wal.min_arrangements = 1;
     }
 
     /// Gives it four to six workers in two or three zones, and partitions enough for uneven shares, before any node has started.
@@ -301,7 +307,7 @@ impl Cluster {
                 let error = coordinator.run().await;
                 let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;
                 let is_behind = error.message.contains("rebuild-log") && Mark::LogRestored.count() > 0;
-                assert!(is_garbled || is_behind, "{name} gives up: {error}");
+                assert!(is_garbled || is_behind || error.is_damage() && may_be_damaged(), "{name} gives up: {error}");
             }));
         }
         self.running.insert(name, Running { process, worker, main });

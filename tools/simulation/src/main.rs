@@ -23,6 +23,8 @@
 //! In those in [`UNWITNESSED`], one worker uploads slowly, and no probe of the others shows that.
 //! In the seeds in [`LIMITED`], all work takes a little processor time, and views now and then get a `view_cpu_limit`.
 //! Those in [`PAGED`] have larger tables, and workers with a disk cache and hardly any memory, which store blocks in pages.
+//! Those in [`READ_FAULTS`] end with recoveries that can't read some of what is stored, while views are built. A third of them
+//! don't evolve, and a third are upgraded.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -60,6 +62,7 @@ const MOST_AIL: Range<u64> = 6_300_000..6_400_000;
 const UNWITNESSED: Range<u64> = 6_200_000..6_300_000;
 const UPGRADED: u64 = 8_000_000;
 const LIMITED: Range<u64> = 8_900_000..9_000_000;
+const READ_FAULTS: Range<u64> = 9_000_000..10_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -119,13 +122,15 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     cluster::LIMITS_CPU.store(LIMITED.contains(&seed), Ordering::Relaxed);
     clients::HAS_PAGES.store(PAGED.contains(&seed), Ordering::Relaxed);
+    let fails_reads = READ_FAULTS.contains(&seed);
     scenario::run(scenario::Variant {
-        is_upgraded: seed >= UPGRADED,
+        fails_reads,
+        is_upgraded: seed >= UPGRADED && (!fails_reads || seed % 3 == 2),
         is_governed: seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
         is_extended: seed >= EXTENDED && (seed < EVOLVING || seed % 5 == 4),
         is_aimed: seed >= AIMED && seed % 4 < 2,
         is_partial: (PARTIAL..EVOLVING).contains(&seed),
-        is_evolving: seed >= EVOLVING && !ZONED.contains(&seed),
+        is_evolving: seed >= EVOLVING && !ZONED.contains(&seed) && !(fails_reads && seed.is_multiple_of(3)),
         is_zoned: ZONED.contains(&seed),
         most_ail: MOST_AIL.contains(&seed),
         is_unwitnessed: UNWITNESSED.contains(&seed),

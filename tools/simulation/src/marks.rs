@@ -54,6 +54,9 @@ marks! {
 
     PagesRead
 
+    RecordHarmed ViewRunHarmed TableRunHarmed BacklogHarmed ManifestHarmed DocumentHarmed
+    ReadFailed RecordLost RunLost RebuiltForDamage ReadFaultOutlived
+
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionChunked RowChunked ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 
@@ -112,6 +115,8 @@ const LOGGED: &[(&str, Mark)] = &[
     ("can't go on:", Mark::GenerationFailed),
     ("is resumed on", Mark::LinkResumed),
     ("is run here instead", Mark::RemoteScanRunHere),
+    ("a record of the write-ahead log can't be read", Mark::RecordLost),
+    ("views have met damage", Mark::RunLost),
 ];
 
 static COUNTS: [AtomicU64; MARKS.len()] = [const { AtomicU64::new(0) }; MARKS.len()];
@@ -141,7 +146,7 @@ impl<S: Subscriber> Layer<S> for FromLog {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         Mark::PagesRead.hit_if(event.metadata().name() == "pages");
         if *event.metadata().level() <= Level::INFO {
-            let is_warning = *event.metadata().level() == Level::WARN;
+            let is_warning = *event.metadata().level() <= Level::WARN;
             event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
                 let text = format!("{value:?}");
                 LOGGED.iter().for_each(|(phrase, mark)| mark.hit_if(is_warning && text.contains(phrase)));

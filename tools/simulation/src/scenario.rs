@@ -2,6 +2,7 @@
 //! never ends, which the cluster has to get over by itself.
 
 mod placement;
+mod read_faults;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -71,6 +72,7 @@ pub struct Variant {
     pub fails_slowly: bool,
     pub most_ail: bool,
     pub is_unwitnessed: bool,
+    pub fails_reads: bool,
 }
 
 struct Scenario {
@@ -95,6 +97,7 @@ pub fn run(variant: Variant) {
         fails_slowly,
         most_ail,
         is_unwitnessed,
+        fails_reads,
     } = variant;
     let mut cluster = Cluster::random(is_governed, is_extended && !is_evolving && dice::chance(0.3));
     let mut workload = WORKLOAD.to_vec();
@@ -107,6 +110,9 @@ pub fn run(variant: Variant) {
     workload.extend(cluster::LIMITS_CPU.load(Ordering::Relaxed).then_some((Task::LimitCpu, 10_000)));
     if is_zoned {
         cluster.spread_over_zones();
+    }
+    if fails_reads {
+        cluster.log_all_views();
     }
     cluster.times_small_frames = fails_slowly;
     let nemesis = Nemesis::random(is_extended);
@@ -126,7 +132,9 @@ pub fn run(variant: Variant) {
     if is_extended && dice::chance(0.4) {
         scenario.restore_old_log();
     }
-    if is_zoned && scenario.cluster.workers().len() > 1 {
+    if fails_reads {
+        scenario.fail_reads();
+    } else if is_zoned && scenario.cluster.workers().len() > 1 {
         if fails_slowly {
             scenario.fail_slowly()
         } else if most_ail {

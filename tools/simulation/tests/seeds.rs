@@ -38,6 +38,20 @@ const ONLY_LIMITED: &[&str] = &["CpuLimited", "TrailedForOwnerLimit"];
 const ONLY_ZONED: &[&str] = &["StragglerRelieved", "ZoneLost"];
 /// What only those from 6,500,000 to 7,000,000 are.
 const ONLY_FAILING_SLOWLY: &[&str] = &["PausesTolerated", "LeftOutForUploads", "LeftOutForLinks"];
+/// What only those from 9,000,000 to 10,000,000 are.
+const ONLY_WITH_READ_FAULTS: &[&str] = &[
+    "RecordHarmed",
+    "ViewRunHarmed",
+    "TableRunHarmed",
+    "BacklogHarmed",
+    "ManifestHarmed",
+    "DocumentHarmed",
+    "ReadFailed",
+    "RecordLost",
+    "RunLost",
+    "RebuiltForDamage",
+    "ReadFaultOutlived",
+];
 /// What the evolving seeds bring about too seldom for the suite's forty to be sure of it.
 const SELDOM: &[&str] = &["SwappedUnderTrailingReader", "SwappedUnderSeededReader"];
 /// What about one seed in a few hundred brings about, so that both of the large ranges count.
@@ -89,6 +103,9 @@ fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let paged = String::from_utf8(simulate(&["3900000..3900030"]).stdout).unwrap();
     let is_only_paged = |line: &&str| line.ends_with(" PagesRead");
     let lines = lines.filter(|line| !is_only_paged(line)).chain(paged.lines().filter(is_only_paged));
+    let harmed = String::from_utf8(simulate(&["9000000..9000030"]).stdout).unwrap();
+    let is_only_harmed = |line: &&str| is_among(ONLY_WITH_READ_FAULTS, line);
+    let lines = lines.filter(|line| !is_only_harmed(line)).chain(harmed.lines().filter(is_only_harmed));
     let upgraded = String::from_utf8(simulate(&["8000000..8000060"]).stdout).unwrap();
     let lines = lines.chain(upgraded.lines().filter(|line| is_among(ONLY_UPGRADED, line)));
     let lines = lines.filter(|line| !is_only_evolving(line)).chain(evolving.lines().filter(is_only_evolving));

@@ -119,6 +119,8 @@ struct Session<'a> {
 impl Session<'_> {
     async fn follow(&self, snapshot: Arc<dyn Snapshot>, obstacle: &mut Option<Error>) -> Result<()> {
         let (job, own, merges) = (self.job, self.ownership(), self.relation.merges_partitions());
+        // The other workers' parts would otherwise pass for the table's lag.
+        job.report_lag(self.table, None, None);
         let mut offsets = self.offsets(&*snapshot).await?;
         let known_ids = BTreeSet::from_iter(offsets.values().filter_map(|read| read.topic_id.clone()));
         let awaits_check = own(0) && self.source.unread_fields.as_ref().is_some_and(UnreadFields::awaits_check);

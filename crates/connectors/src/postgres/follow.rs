@@ -95,6 +95,7 @@ impl Follow<'_, '_> {
     pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Vec<Misfit>> {
         let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
         let (writer, tables) = (Mutex::new(writer), log.tables());
+        tables.iter().for_each(|&table| self.job.report_lag(table, None, None));
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Admitted>();
         let acknowledge = async {
             loop {

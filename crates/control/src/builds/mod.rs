@@ -57,7 +57,8 @@ fn must_wait(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) ->
 
 /// Deals with views whose work has met an error that would recur. Each fails, but a ready one that met damage is first
 /// built anew, as a backfill needs none of its old state. Damage may lie in an index, so those that it shares are too.
-/// All that read any of them go back to the queue, where they wait or fail in turn.
+/// All that read any of them go back to the queue, where they wait or fail in turn. So does a backfill whose damage
+/// a new start leaves behind: it lies in the view's own state, in a seed, or in something that is built anew.
 pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Vec<Definition> {
     fail_or_requeue(catalog, stuck, Vec::new())
 }
@@ -72,14 +73,17 @@ fn fail_or_requeue(
     let is_harmed =
         |id, view: &View| matches!(view.state, ViewState::Ready { .. }) && stuck.get(&id).is_some_and(Error::is_damage);
     let harmed = catalog.views().filter(|(id, view)| is_harmed(*id, view));
-    let suspects: BTreeSet<_> =
-        harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).chain(outdated).collect();
+    let suspects: BTreeSet<_> = harmed.flat_map(|(_, view)| view.shared()).chain(outdated).collect();
     let views = catalog.in_dependency_order().into_iter().filter_map(|(id, relation)| Some((id, relation.view()?)));
     for (id, view) in views.filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
+            || view.shared().any(|index| stuck.contains_key(&index))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
+        let may_pass = |error: &Error| error.is_damage() && (is_reached || !view.seeds.is_empty());
         match stuck.get(&id) {
-            Some(error) if !is_harmed(id, view) => states.insert(id, ViewState::Failed(error.clone())),
+            Some(error) if !is_harmed(id, view) && !may_pass(error) => {
+                states.insert(id, ViewState::Failed(error.clone()))
+            }
             None if !is_reached || view.state == ViewState::Queued => None,
             _ => states.insert(id, ViewState::Queued),
         };
@@ -214,8 +218,8 @@ impl Builds {
         let mut steps = Steps { shed: self.measure_load(conditions, catalog, trailing, reports), ..Steps::default() };
         let times = (conditions.elapsed, conditions.data_epoch.map(|epoch| epoch.period));
         steps.shed.extend(self.owners.observe(times, reports, (catalog, trailing)));
-        let (mut stuck, mut outdated, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut refusals = Vec::new();
+        let (mut stuck, mut refusals, mut entering) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut outdated = Vec::from_iter(reports.iter().flat_map(|report| &report.damaged).copied());
         for (id, parts) in by_view {
             // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
             let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
@@ -412,7 +416,7 @@ impl Builds {
         }
     }
 
-    /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
+    /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one, and not from before a rebuild.
     /// `governed_by` is what holds all backfills back, if anything does.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
         let is_unlimited =
@@ -426,7 +430,8 @@ impl Builds {
             };
             let state = match &view.state {
                 ViewState::Ready { .. }
-                    if !committed.get(id).is_some_and(|view| view.is_ready() && !view.is_replacement()) =>
+                    if !committed.get(id).is_some_and(|view| view.is_ready() && !view.is_replacement())
+                        || build.is_some_and(|build| build.is_new && build.is_rebuild) =>
                 {
                     ViewState::Backfilling { stage: build.map_or(0, |build| build.stage) }
                 }

@@ -162,7 +162,6 @@ pub(crate) struct LiveGeneration {
     pub(crate) is_handing_over: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
-    pub(crate) lags: super::lags::LagReports,
     /// When the last proposal's barrier was sent, and when it was made; or else when the generation started.
     last_proposal: (Duration, Duration),
     /// The objects that the workers had named by the last proposal.
@@ -209,7 +208,6 @@ impl LiveGeneration {
             over_limit: BTreeSet::new(),
             is_handing_over: false,
             sources_down: BTreeMap::new(),
-            lags: Default::default(),
             last_proposal: (now, now),
             objects_named: 0,
             loaders: BTreeMap::new(),

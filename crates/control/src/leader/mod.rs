@@ -114,6 +114,7 @@ pub struct Leader {
     /// When the running generation's shares are to be evened out, if a failover has left them uneven.
     rebalance_at: Option<Duration>,
     builds: Builds,
+    lags: lags::LagReports,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
     /// When an epoch last met damage.
@@ -166,6 +167,7 @@ impl Leader {
             rebalance_at: None,
             builds: Builds::default(),
             commands: Vec::new(),
+            lags: Default::default(),
             damage_met_at: None,
             stuck: BTreeMap::new(),
             mended: BTreeMap::new(),
@@ -450,9 +452,10 @@ impl Leader {
                     self.roster.dial_failed(link, name, generation, now);
                     self.roster.begin_checks(now, out);
                 }
-                if let Progress::Impasse(view, error) = &progress {
+                if let Progress::Impasse(views, error) = &progress {
                     self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
-                    self.stuck.extend(view.filter(|_| generation == self.generation).zip(Some(error.clone())));
+                    let views = views.iter().filter(|_| generation == self.generation);
+                    self.stuck.extend(views.map(|&view| (view, error.clone())));
                 }
                 let Phase::Running(live) = &mut self.phase else { return };
                 let worker = live.links.iter().position(|member| *member == link);
@@ -470,7 +473,7 @@ impl Leader {
                     Progress::StagesEnd(epoch, views) => live.stages_end(epoch, &views),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
-                    Progress::Lag(relation, lag) => live.lags.hear(now, relation, worker, lag),
+                    Progress::Lag(relation, lag) => self.lags.hear(now, relation, worker, lag),
                     Progress::Unreachable(peer) => self.failed(link, &format!("it can't dial {peer}")),
                     Progress::Impasse(_, error) => self.failed(link, &error.message),
                     Progress::Failed(why) => {
@@ -559,6 +562,7 @@ impl Leader {
         let second_homes = self.placer.second_homes(members);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
+        self.mended.append(&mut self.stuck);
         let terms = Start {
             generation,
             workers,
@@ -566,6 +570,7 @@ impl Leader {
             commit,
             skipped_epochs,
             suspects_damage,
+            discarded: self.mended.keys().copied().collect(),
             largest_workers,
             smallest_workers: self.roster.smallest.clone(),
             least_memory_bytes,
@@ -592,7 +597,6 @@ impl Leader {
         live.recovery = self.recovery.next(now, is_failover);
         self.lasting_loads.retain(|_, (link, _)| self.roster.nodes.contains_key(link));
         live.begin(self.replanning.clone(), take(&mut self.lasting_loads));
-        self.mended.append(&mut self.stuck);
         live.mend(&self.mended);
         self.phase = Phase::Running(Box::new(live));
     }
@@ -608,6 +612,7 @@ impl Leader {
         live.note_whole_replacements(&catalog, &commit.trailing);
         self.builds.retain(&live.catalog);
         self.builds.committed(&catalog, &commit.trailing);
+        self.lags.committed(now.elapsed, &catalog);
         let gap = self.commit.as_ref().and_then(|last| commit.barrier_at.duration_since(last.barrier_at).ok());
         self.builds.load.note_commit(gap.unwrap_or_default(), live.max_uptime_step);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
@@ -631,6 +636,7 @@ impl Leader {
                 live.stop(out);
             }
             self.builds.retain(&self.catalog);
+            self.lags.end_generation();
         }
         let at_once = matches!(self.phase, Phase::Gathering { wait: WAIT_AFTER_LOSS, .. }) && self.fails_over_at_once();
         match &mut self.phase {
@@ -724,7 +730,8 @@ impl Leader {
             sources_down: (self.live().iter().flat_map(|live| &live.sources_down))
                 .map(|((table, _), why)| (*table, why.clone()))
                 .collect(),
-            lags: self.live().map(|live| live.lags.at(now)).unwrap_or_default(),
+            lags: self.lags.at(now),
+            behind_for: self.lags.behind_for(now),
             commits_are_held: self.live().is_some_and(LiveGeneration::holds_commits),
         }
     }

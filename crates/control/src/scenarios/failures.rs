@@ -25,7 +25,7 @@ fn views_that_each_stop_a_first_epoch_are_mended_together() {
     story.create("w", Some(2)).finish_stages("a", 2).finish_stages("b", 2).wait(2000);
     story.stall(|event| RAN(event) || UPLOADS(event));
     for view in [3, 4] {
-        let impasse = Progress::Impasse(Some(RelationId(view)), SqlState::CORRUPT.error("trouble"));
+        let impasse = Progress::Impasse(vec![RelationId(view)], SqlState::CORRUPT.error("trouble"));
         story.skip().report("a", impasse).wait(3000);
     }
     let trace = story.trace.join("; ");
@@ -39,7 +39,7 @@ fn a_view_that_damage_has_hit_comes_back_although_the_cluster_is_full() {
     let mut story = backfilling(true);
     story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).expect_views("v ready 10/10 -");
     story.symptoms(|_, report| report.memory_used = 1.1).wait(10_000).stall(|event| RAN(event) || UPLOADS(event));
-    story.report("a", Progress::Impasse(Some(RelationId(3)), SqlState::CORRUPT.error("trouble"))).wait(3000);
+    story.report("a", Progress::Impasse(vec![RelationId(3)], SqlState::CORRUPT.error("trouble"))).wait(3000);
     story.skip().resume().wait(5000).expect_views("v ready 10/10 -");
     assert!(story.trace.iter().any(|line| line.contains("v:ready")), "{:?}", story.trace);
 }

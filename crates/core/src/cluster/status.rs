@@ -28,6 +28,8 @@ pub struct Status {
     pub sources_down: BTreeMap<RelationId, String>,
     /// That of each source and sink of which some worker has told one.
     pub lags: BTreeMap<RelationId, Lag>,
+    /// For each sink and each readable source: its lag, or if this leader has never known that, the time that it has waited for it.
+    pub behind_for: BTreeMap<RelationId, Duration>,
     /// See [`Command::HoldCommits`](super::Command::HoldCommits). Views are then listed before they are committed, so that a drill can follow them.
     pub commits_are_held: bool,
 }
@@ -42,6 +44,11 @@ pub struct Lag {
 }
 
 impl Lag {
+    /// Its age, unless no bound is known for that.
+    pub fn known_age(&self) -> Option<Duration> {
+        Some(self.age).filter(|&age| age < Duration::MAX)
+    }
+
     /// Takes in another worker's part.
     pub fn add(&mut self, part: Self) {
         self.age = self.age.max(part.age);

@@ -34,7 +34,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{Overrun, RelationId, Result, SqlState, Trial};
+use seamline_core::{Error, Overrun, RelationId, Result, SqlState, Trial};
 use seamline_store::Pool;
 use tokio::time::Instant;
 
@@ -83,6 +83,8 @@ pub(crate) struct EpochBudget {
     max_surplus: u64,
     pub holdings: Holdings,
     pub rescan_times: Mutex<RescanTimes>,
+    /// The views that have been stopped as they have met damage.
+    pub damage: Mutex<BTreeMap<RelationId, Error>>,
 }
 
 /// What an epoch's flows have before them.
@@ -200,6 +202,7 @@ impl EpochBudget {
             max_surplus: host.tuning.output_bytes / 4,
             holdings: Holdings::default(),
             rescan_times: Mutex::default(),
+            damage: Mutex::default(),
         }
     }
 
@@ -269,7 +272,10 @@ impl EpochBudget {
         };
         contain(self.holdings.of(view).run(metered))
             .await
-            .or_else(|it| if it.state == SqlState::REFUSED { Ok(Err(Overrun::Error)) } else { Err(it) })
+            .inspect_err(|it| self.damage.lock().extend(it.is_damage().then(|| (view, it.clone()))))
+            .or_else(
+                |it| if it.state == SqlState::REFUSED || it.is_damage() { Ok(Err(Overrun::Error)) } else { Err(it) },
+            )
     }
 
     /// Notes that a view has taken this much `time` for so many `rows`, in work that it shares with others.
@@ -406,6 +412,7 @@ mod tests {
             max_surplus: 0,
             holdings: Holdings::default(),
             rescan_times: Mutex::default(),
+            damage: Mutex::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, join_all};
 use seamline_core::catalog::{Definition, Kind};
-use seamline_core::{Commit, Error, RelationId, Result, Upload};
+use seamline_core::{Commit, Error, RelationId, Result, SqlState, Upload};
 use seamline_store::format::tagged;
 use seamline_store::{Manifest, Trace, retry};
 use serde::{Deserialize, Serialize};
@@ -80,12 +80,14 @@ impl Dataflow {
         }
         let mut failing = self.state.with_runs_in(ERRORS);
         failing.extend(self.catalog.iter().map(|(id, _)| id).filter(|&id| self.may_have_rejects(id)));
+        failing.extend(BTreeSet::from_iter(self.suspect_segments().into_iter().map(|(view, _)| view)));
         self.state.checkpoint(tagged::encode(&positions, Vec::new()).into(), failing)
     }
 
     /// The part of a `manifest` that can be taken over. `made_by` has the fingerprints that were stored with it.
     fn usable(&self, manifest: Manifest, made_by: &BTreeMap<RelationId, Fingerprint>) -> Manifest {
         let mut manifest = manifest.keeping(|id| match self.views.get(&id) {
+            Some(_) if self.lost_views.contains_key(&id) => false,
             // State that other flows made may not even fit a view's arrangements. No epoch will run until it is built anew.
             Some(view) => made_by.get(&id).is_none_or(|it| *it == view.made_by),
             None if RelationId::BUILT_IN.contains(&id) => true,
@@ -102,13 +104,17 @@ impl Dataflow {
     }
 
     /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
-    pub(super) async fn resume(&mut self, commit: &Commit) -> Result<()> {
+    /// It leaves out the state of the `discarded` views, which may take long to prove damaged again.
+    pub(super) async fn resume(&mut self, commit: &Commit, discarded: &[RelationId]) -> Result<()> {
         let store = self.host.store.clone();
         let catalog = retry(|| store.catalog(&commit.catalog));
         self.catalog = Arc::unwrap_or_clone(catalog.await?);
         for id in self.catalog.with_shadows().map(|(id, _)| id).collect::<Vec<_>>() {
             self.follow_catalog(id);
         }
+        let discarded = discarded.iter().filter(|view| self.views.contains_key(view));
+        self.lost_views =
+            discarded.map(|&view| (view, SqlState::CORRUPT.error("a view's state is unusable"))).collect();
 
         // Every epoch sets the clock while any view reads it.
         self.seed(RelationId::CLOCK, clock_row(commit.barrier_at));
@@ -151,7 +157,10 @@ impl Dataflow {
             }
         }
 
-        self.state.read_wal().await?;
+        for (view, error) in self.state.read_wal().await? {
+            self.create_arrangements(view);
+            self.lost_views.insert(view, error);
+        }
 
         // Flows that shared their positions at each of the last owners go on sharing them.
         let mut united = BTreeMap::new();

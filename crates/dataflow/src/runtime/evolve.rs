@@ -30,10 +30,11 @@ impl Dataflow {
 
     /// Fails if a view's state was made by other flows than it now has. That counts as damage, so the leader has it built anew.
     pub(super) fn check_fingerprints(&mut self) -> Result<()> {
-        let Some((&id, _)) = self.views.iter().find(|(_, view)| view.made_by != view.graph.fingerprint) else {
+        let unfit = self.views.iter().filter(|(_, view)| view.made_by != view.graph.fingerprint);
+        self.failed.extend(unfit.map(|(id, _)| id));
+        if self.failed.is_empty() {
             return Ok(());
-        };
-        self.failed = Some(id);
+        }
         Err(SqlState::CORRUPT.error("a view's state was made by other flows than it now has"))
     }
 

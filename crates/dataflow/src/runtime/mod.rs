@@ -14,6 +14,7 @@ mod bundles;
 mod checkpoint;
 mod combine;
 mod companions;
+mod damage;
 mod deferral;
 mod definitions;
 mod evolve;
@@ -84,6 +85,8 @@ pub struct Assignment {
     pub ownership: Ownership,
     /// What to resume from, unless the cluster is new. State and scan positions follow their partitions.
     pub commit: Option<Commit>,
+    /// The views whose state the first barrier is to drop.
+    pub discarded: Vec<RelationId>,
 }
 
 /// An epoch that this worker has run.
@@ -109,6 +112,9 @@ pub struct Dataflow {
     start: Epoch,
     /// Until the first epoch, if `state` lacks some partitions for that reason.
     lost_manifest: Option<checkpoint::LostManifest>,
+    /// Until the first epoch. Their arrangements are blank.
+    lost_views: damage::LostViews,
+    survey: Option<damage::Survey>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -122,7 +128,7 @@ pub struct Dataflow {
     topology: Topology,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
-    failed: Option<RelationId>,
+    failed: BTreeSet<RelationId>,
     scheduler: Scheduler,
     /// Whether the last epoch has delivered any stored output of this worker's.
     has_delivered_layers: bool,
@@ -141,7 +147,7 @@ impl Dataflow {
         peers: Arc<dyn Peers>,
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
-        let Assignment { generation, me, workers, ownership, commit } = assignment;
+        let Assignment { generation, me, workers, ownership, commit, discarded } = assignment;
         let ownership = Arc::new(ownership);
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
@@ -157,6 +163,8 @@ impl Dataflow {
             state,
             start,
             lost_manifest: None,
+            lost_views: BTreeMap::new(),
+            survey: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -170,7 +178,7 @@ impl Dataflow {
             topology: Topology::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
-            failed: None,
+            failed: BTreeSet::new(),
             has_delivered_layers: false,
             joining_time: Duration::ZERO,
             exchange,
@@ -181,7 +189,7 @@ impl Dataflow {
         };
         RelationId::BUILT_IN.into_iter().for_each(|table| dataflow.create_arrangements(table));
         match commit {
-            Some(commit) => dataflow.resume(&commit).await?,
+            Some(commit) => dataflow.resume(&commit, &discarded).await?,
             None => dataflow.seed(RelationId::UNIT, Vec::new()),
         }
         dataflow.note_unread();
@@ -198,6 +206,7 @@ impl Dataflow {
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
+        self.check_lost_views(&barrier.definitions)?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
         self.state.hold_large_merges(barrier.allowance.holds_large_merges);
@@ -256,6 +265,7 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        self.report_damage(&mut report).await?;
         report.view_times = view_times;
         report.upkeep_times = self.pacing.take_upkeep_times(|view| self.scheduler.running_steps(view));
         (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
@@ -282,6 +292,9 @@ impl Dataflow {
     /// Keeps backfills going between epochs. Returns the views whose stages a barrier would now end here, each at most once for
     /// each epoch; or an error that ends the generation. It is safe to cancel.
     pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
+        if !self.lost_views.is_empty() {
+            return std::future::pending().await;
+        }
         loop {
             self.background().advance();
             if let views @ [_, ..] = &self.ending_stages()[..] {
@@ -314,9 +327,9 @@ impl Dataflow {
         unannounced.filter(|(id, view)| self.scheduler.ends_stage(**id, view, &self.state)).map(|it| *it.0).collect()
     }
 
-    /// After an epoch has failed: the view whose upkeep did, if any.
-    pub fn failed_view(&self) -> Option<RelationId> {
-        self.failed
+    /// After an epoch has failed: the views that have kept it from running, if any.
+    pub fn failed_views(&self) -> Vec<RelationId> {
+        self.failed.iter().copied().collect()
     }
 
     /// The catalog of the last epoch.
@@ -423,7 +436,7 @@ impl Dataflow {
                 output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
             });
         let joining_began = Instant::now();
-        let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| _ = self.failed.insert(*id));
         self.joining_time = joining_began.elapsed();
         budget.reserve(Duration::ZERO);
         let cause =
@@ -473,6 +486,7 @@ impl Dataflow {
                 None => view.build = None,
             }
         }
+        self.give_up_on(take(&mut *budget.damage.lock()));
         if !stopped.is_empty() {
             self.keep_backlogs(previous);
         }

@@ -68,7 +68,7 @@ pub(crate) struct Rounds<'a> {
     /// The views that this worker has stopped, and has yet to tell the others of.
     pub overruns: Vec<(RelationId, Overrun)>,
     /// Is given the view whose work has failed in a way that ends the generation.
-    pub failed: &'a mut Option<RelationId>,
+    pub failed: &'a mut BTreeSet<RelationId>,
     pub(super) topology: &'a Topology,
     pub(super) hot_state: &'a HotState,
     pub(super) fusions: &'a mut Fusions,
@@ -111,7 +111,7 @@ impl Rounds<'_> {
                 let mut tasks = FuturesUnordered::from_iter(self.start_all(wave, moves));
                 while let Some((flow, outcome)) = tasks.next().await {
                     let view = flow.view();
-                    let (outcome, Work { rows, time, .. }) = outcome.inspect_err(|_| *self.failed = Some(view))?;
+                    let (outcome, Work { rows, time, .. }) = outcome.inspect_err(|_| _ = self.failed.insert(view))?;
                     self.fusions.note_run(flow, false, rows as usize, time);
                     for view in self.accept(view, outcome, |id| topology.is_read(id), &mut emitted) {
                         emitted.retain(|piece| piece.id.relation != view);
@@ -337,7 +337,7 @@ impl Rounds<'_> {
                     self.overruns.push((id.relation, Overrun::Memory));
                 }
                 Err(error) => {
-                    *self.failed = Some(id.relation);
+                    self.failed.insert(id.relation);
                     return Err(error);
                 }
             }

@@ -159,6 +159,7 @@ impl Cluster {
                 workers: (0..workers).map(|worker| (worker.to_string(), address_of(worker))).collect(),
                 ownership: self.ownership.clone(),
                 commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
+                discarded: Vec::new(),
             };
             let host = self.network.hosts[me].clone();
             self.workers.push(Dataflow::open(host, assignment, peers, self.network.clone()).await.unwrap());
@@ -264,11 +265,11 @@ impl Cluster {
         self.run_epoch(false).await
     }
 
-    /// Has the first worker begin an epoch that must fail before any exchange. Returns the view that it blames.
-    pub async fn failing_epoch(&mut self) -> (Option<RelationId>, Error) {
+    /// Has the first worker begin an epoch that must fail before any exchange. Returns the views that it blames.
+    pub async fn failing_epoch(&mut self) -> (Vec<RelationId>, Error) {
         let barrier = self.next_barrier(false);
         let error = self.workers[0].run_epoch(&barrier, Vec::new()).await.err().expect("an error");
-        (self.workers[0].failed_view(), error)
+        (self.workers[0].failed_views(), error)
     }
 
     /// Changes the catalog of the last commit behind the workers' backs.

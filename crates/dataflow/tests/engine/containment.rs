@@ -321,7 +321,7 @@ fn scan_positions_are_never_taken_up_by_other_flows_than_made_them() {
         cluster.forge(Definition::Swap(view, other)).await;
         cluster.restart(2).await;
         let (blamed, error) = cluster.failing_epoch().await;
-        assert!(blamed == Some(view) && error.is_damage(), "{error}");
+        assert!(blamed == [view] && error.is_damage(), "{error}");
 
         cluster.restart(2).await;
         cluster.define(Definition::SetState(view, ViewState::Queued));
@@ -342,7 +342,7 @@ fn rows_that_other_flows_stored_in_another_layout_do_not_keep_a_worker_from_star
         cluster.forge(Definition::Swap(view, other)).await;
         cluster.restart(2).await;
         let (blamed, error) = cluster.failing_epoch().await;
-        assert!(blamed == Some(view) && error.is_damage(), "{error}");
+        assert!(blamed == [view] && error.is_damage(), "{error}");
     });
 }
 
@@ -355,7 +355,7 @@ fn a_view_does_not_run_on_once_its_input_has_another_key() {
         let reader = cluster.create_view(*scan(old), None, Placement::Owner);
         cluster.finish_backfills().await;
         cluster.define(Definition::Swap(old, new));
-        assert_eq!(cluster.failing_epoch().await.0, Some(reader));
+        assert_eq!(cluster.failing_epoch().await.0, [reader]);
     });
 }
 

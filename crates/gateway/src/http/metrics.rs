@@ -160,7 +160,7 @@ impl Metrics {
     }
 
     /// Returns the longest lag of a readable table whose source is running, in seconds.
-    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, lags, .. }: &Status) -> f64 {
+    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, lags, behind_for, .. }: &Status) -> f64 {
         let sources = catalog.iter().filter(|(_, table)| table.source.is_some());
         let (down, running): (Vec<_>, Vec<_>) =
             sources.partition(|(id, table)| sources_down.contains_key(id) || table.failure().is_some());
@@ -178,7 +178,7 @@ impl Metrics {
         let messages = tables.filter_map(|(labels, lag)| Some((labels, lag.messages? as f64)));
         self.gauges("seamline_source_lag_messages", "The offsets of a table's topic that it lacks", messages);
         let readable = running.into_iter().filter(|(_, table)| table.is_ready());
-        readable.filter_map(|(id, _)| lag_seconds(lags.get(&id)?)).fold(0.0, f64::max)
+        readable.filter_map(|(id, _)| behind_for.get(&id)).max().map_or(0.0, Duration::as_secs_f64)
     }
 
     async fn of_errors(&mut self, snapshot: &dyn Snapshot) {

@@ -167,8 +167,8 @@ impl WorkerAssignment {
         arriving: Arriving,
     ) -> Result<(Dataflow, Arc<Mesh>)> {
         let mesh = Arc::new(Mesh::connect(self, world, arriving).await?);
-        let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
-        let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
+        let Start { generation, workers, ownership, commit, discarded, .. } = self.terms.clone();
+        let assignment = Assignment { generation, me: self.me, workers, ownership, commit, discarded };
         Ok((Dataflow::open(host.clone(), assignment, mesh.clone(), calls).await?, mesh))
     }
 
@@ -217,7 +217,7 @@ impl WorkerAssignment {
             let rows_before = host.spending.flow_rows();
             let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
-                self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
+                self.leader.report(Progress::Impasse(dataflow.failed_views(), error.clone()));
             }
             let mut sealed = sealed?;
             sealed.report.processor_time = host.foreground.time_per_core().saturating_sub(time_before);

@@ -73,10 +73,13 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
 
     let news = present.binary_search_by_key(&id, |news| news.id).ok().map(|at| &present[at]);
     let Some(news) = news.filter(|news| news.name == view.name && overrun.is_none()) else { return Some(view) };
+    let trails = latest.commit.trailing.cause(id).is_some();
     Some(match (&view.state, &news.state) {
         (ViewState::Ready { .. }, ViewState::Ready { .. }) => {
             ViewStatus { throttled_by: news.throttled_by.clone(), ..view }
         }
+        // It is being built again instead of catching up, so no read would succeed that waited for it.
+        (ViewState::Ready { .. }, ViewState::Queued | ViewState::Backfilling { .. }) if trails => news.clone(),
         (ViewState::Ready { .. } | ViewState::Failed(_), _) | (_, ViewState::Failed(_)) => view,
         // A commit has come since the log was read. Only the log can say whether it has the view whole.
         (_, ViewState::Ready { .. }) => ViewStatus { state: ViewState::Backfilling { stage: 0 }, ..news.clone() },

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
@@ -432,7 +432,7 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
 
 /// A lag's age, unless a worker knows no bound for it yet.
 pub fn lag_seconds(lag: &Lag) -> Option<f64> {
-    (lag.age < Duration::MAX).then_some(lag.age.as_secs_f64())
+    lag.known_age().map(|age| age.as_secs_f64())
 }
 
 async fn sinks(snapshot: &dyn Snapshot, mut status: Status) -> Vec<Row> {

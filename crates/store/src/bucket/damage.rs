@@ -7,12 +7,12 @@
 //! It does so by its answers, or by [hanging](super::hangs) on that object alone. Broken connections and throttling are never damage.
 //! Nor is an internal error, which S3 may give for some keys alone, until it has lasted for ten minutes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, PutMode};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ const GLITCH: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// For how long every read of an object must end in an internal error, before that counts as a refusal.
 const INTERNAL_ERRORS_FOR: Duration = Duration::from_secs(600);
+/// How many suspect objects are checked at once. Each is held in memory whole.
+const CONCURRENT_CHECKS: usize = 4;
 /// A copy that takes longer to read is replaced by its twin.
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -47,6 +49,8 @@ pub(super) struct Unreadable {
     proven: Mutex<BTreeMap<Path, Instant>>,
     /// The times of each one's first and last internal error since it was last read.
     failing: Mutex<BTreeMap<Path, (Instant, Instant)>>,
+    /// For each object in which a read has met damage of any kind: where the last did, and when.
+    met: Mutex<BTreeMap<ObjectName, (Extent, Instant)>>,
 }
 
 impl Unreadable {
@@ -58,6 +62,12 @@ impl Unreadable {
         let mut files = self.proven.lock();
         files.retain(|_, at| at.elapsed() < REMEMBERED_FOR);
         files.insert(path, Instant::now());
+    }
+
+    fn note_damage(&self, extent: Extent) {
+        let mut objects = self.met.lock();
+        objects.retain(|_, (_, at)| at.elapsed() < REMEMBERED_FOR);
+        objects.insert(extent.object, (extent, Instant::now()));
     }
 
     /// Notes a failed read, and says whether the store has refused that file, rather than being busy or out of order.
@@ -83,7 +93,44 @@ impl Bucket {
     pub async fn get(&self, extent: Extent) -> Result<Bytes> {
         self.or_metadata_replica(extent, |folder| self.get_from(folder, extent))
             .await
+            .inspect_err(|error| _ = error.is_damage().then(|| self.unreadable.note_damage(extent)))
             .map_err(|error| self.noted(error))
+    }
+
+    /// The objects in which a read has met damage, and that no [check](Self::damaged_among) has cleared since.
+    pub fn suspects(&self) -> BTreeSet<ObjectName> {
+        self.unreadable.met.lock().keys().copied().collect()
+    }
+
+    /// Those of some `segments` of [suspects](Self::suspects) that are damaged now, each with its label and the error of its reads.
+    pub async fn damaged_among<T>(&self, segments: Vec<(T, Extent)>) -> Vec<(T, Extent, Error)> {
+        let mut by_object = BTreeMap::<_, Vec<_>>::new();
+        segments.into_iter().for_each(|segment| by_object.entry(segment.1.object).or_default().push(segment));
+        let checks = stream::iter(by_object).map(|(object, segments)| self.check_suspect(object, segments));
+        checks.buffer_unordered(CONCURRENT_CHECKS).flat_map(stream::iter).collect().await
+    }
+
+    /// It takes a few requests for any number of `segments`: unless the store delivers the object whole, they all share the fate of
+    /// the extent where damage was met.
+    async fn check_suspect<T>(&self, object: ObjectName, segments: Vec<(T, Extent)>) -> Vec<(T, Extent, Error)> {
+        let Some((met, _)) = self.unreadable.met.lock().get(&object).copied() else { return Vec::new() };
+        let end = segments.iter().map(|(_, extent)| range_of(extent).end).max().unwrap_or(0);
+        let whole = match self.download_unless_it_hangs(&path(OBJECTS, object), None, end).await {
+            Ok(bytes) => Ok(bytes),
+            Err(_) => match self.get(met).await {
+                Err(error) if error.is_damage() => Err(error),
+                _ => return Vec::new(),
+            },
+        };
+        let error_of = |extent| match &whole {
+            Ok(bytes) => (!holds(bytes, &extent)).then(|| damaged(extent)),
+            Err(error) => Some(error.clone()),
+        };
+        let found = Vec::from_iter(segments.into_iter().filter_map(|(label, it)| Some((label, it, error_of(it)?))));
+        if found.is_empty() {
+            self.unreadable.met.lock().remove(&object);
+        }
+        found
     }
 
     /// The same for some extents of one object, in order, by one request. Any that it doesn't bring whole is got alone.

@@ -9,6 +9,7 @@
 
 mod backlog;
 mod compaction;
+mod damage;
 mod fences;
 mod flush;
 mod fuel;

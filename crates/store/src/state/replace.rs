@@ -98,9 +98,7 @@ impl State {
     fn install(&mut self, id: ArrangementId, layout: Arc<Layout>, sources: &[&Arrangement]) {
         let mut runs = Runs::default();
         for (layout, source) in sources.iter().map(|source| (&source.layout, source.runs.lock())) {
-            for run in source.logged.iter().filter_map(|logged| logged.run(layout)) {
-                if run.is_stored() { runs.stored.push(run) } else { runs.memory.push(run) }
-            }
+            runs.memory.extend(source.logged.iter().filter_map(|logged| logged.run(layout)));
             runs.stored.extend(source.stored.iter().chain(&source.ingested).cloned());
             runs.memory.extend(source.memory.iter().cloned());
             runs.damaged.extend(&source.damaged);

@@ -16,13 +16,13 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use seamline_core::{Epoch, Partition, Result};
+use seamline_core::{Epoch, Error, Partition, RelationId, Result};
 
 use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Shared, State};
 use crate::read::logged::load;
 use crate::trace::record::{self, Contents, Record, run_within};
-use crate::trace::run::{Place, Run};
+use crate::trace::run::Run;
 use crate::{ArrangementId, Block, Bundle, Key, Layout, Tally, Trace, retry};
 
 /// The largest block that is logged, in packed bytes, if a flush wouldn't cut it either. The rows of a larger one cost more than a run
@@ -56,7 +56,7 @@ pub(super) struct Entry {
     /// The number of the first checkpoint that lists it, and its place among the worker's records.
     position: (usize, usize),
     is_inherited: bool,
-    /// Those of an inherited record are missing for as long as it can't be read.
+    /// Its rows. An inherited record gets them from [`State::read_wal`].
     contents: Arc<OnceLock<Contents>>,
     kept: Option<BTreeSet<Partition>>,
     typical: Tally,
@@ -103,30 +103,13 @@ impl Wal {
 impl Logged {
     /// Its rows as a run, unless they come to nothing.
     pub fn run(&self, layout: &Layout) -> Option<Arc<Run>> {
-        match (&self.run, self.entry.contents.get()) {
-            (Some(run), _) => Some(run.clone()),
-            (None, Some(contents)) => contents.run_of(self.id, layout, self.entry.kept.as_ref()),
-            (None, None) => Some(Arc::new(self.entry.unreadable_run(layout))),
-        }
+        self.run.clone().or_else(|| self.entry.contents().run_of(self.id, layout, self.entry.kept.as_ref()))
     }
 }
 
 impl Entry {
-    /// Stands for an arrangement's rows in an inherited record that can't be read. Reading it fails as reading the record has.
-    fn unreadable_run(&self, layout: &Layout) -> Run {
-        let mut run = Run::clone(self.run.get().expect("an inherited record is stored"));
-        for entry in &mut run.entries {
-            entry.kept = self.kept.clone().filter(|_| !layout.is_replicated());
-            if let Place::Stored(segment) = &mut entry.place {
-                // If the object is put back, the record must not be taken for rows of the arrangement.
-                segment.extent.checksum = !segment.extent.checksum;
-            }
-        }
-        Run { unheld: OnceLock::new(), ..run }
-    }
-
-    async fn load(&self, shared: &Shared) -> Result<()> {
-        load(&shared.objects.store, self.run.get().expect("it is stored"), &self.contents).await
+    fn contents(&self) -> &Contents {
+        self.contents.get().expect("a record is read or dropped as soon as it is adopted")
     }
 }
 
@@ -226,32 +209,43 @@ impl State {
         }
     }
 
-    /// Reads the records that it has [adopted](Self::adopt). Until then, their arrangements can't be read. The same goes for a record
-    /// that is damaged, for as long as it is.
-    pub async fn read_wal(&self) -> Result<()> {
-        let entries = self.shared.wal.lock().entries.clone();
-        let read = async |entry: &Arc<Entry>| match retry(|| entry.load(&self.shared)).await {
+    /// Reads the records that it has [adopted](Self::adopt), which must precede any other use of their arrangements.
+    ///
+    /// Nothing can stand for rows that are unknown. So a damaged record is dropped, and the relations that have rows in it are
+    /// [removed](Self::remove). Returns those, each with the damage.
+    pub async fn read_wal(&mut self) -> Result<BTreeMap<RelationId, Error>> {
+        let (entries, store) = (self.shared.wal.lock().entries.clone(), &self.shared.objects.store);
+        let read = async |entry: &Arc<Entry>| match retry(|| {
+            load(store, entry.run.get().expect("it is stored"), &entry.contents)
+        })
+        .await
+        {
             Err(error) if error.is_damage() => {
                 tracing::error!(%error, "a record of the write-ahead log can't be read");
-                Ok(())
+                Ok(Some((entry.position, error)))
             }
-            outcome => outcome,
+            outcome => outcome.map(|()| None),
         };
-        try_join_all(entries.iter().map(read)).await?;
+        let damaged = BTreeMap::from_iter(try_join_all(entries.iter().map(read)).await?.into_iter().flatten());
+        let mut lost = self.with_stored_stand_ins();
+        for (id, arrangement) in self.shared.arrangements.lock().clone().iter() {
+            let error = arrangement.runs.lock().logged.iter().find_map(|logged| damaged.get(&logged.entry.position));
+            lost.extend(error.map(|error| (id.relation, error.clone())));
+        }
+        lost.keys().for_each(|&relation| self.remove(relation));
+        self.shared.wal.lock().entries.retain(|entry| !damaged.contains_key(&entry.position));
 
         // One arrangement's large sums would otherwise be taken for those of all.
         let tally = |entry: &Arc<Entry>| Some((entry.position, Bundle::tally(&entry.contents.get()?.bundles)));
         let bundled = BTreeMap::from_iter(entries.iter().filter_map(tally));
         for arrangement in self.shared.arrangements.lock().clone().values() {
             for Logged { entry, id, tally, .. } in &mut arrangement.runs.lock().logged {
-                let Some((contents, bundled)) = entry.contents.get().zip(bundled.get(&entry.position)) else {
-                    continue;
-                };
-                let of_blocks = contents.blocks_of(*id).map(|block| Tally::of(block, &arrangement.layout));
-                *tally = of_blocks.fold(bundled.get(id).copied().unwrap_or_default(), |sum, it| sum + it);
+                let of_blocks = entry.contents().blocks_of(*id).map(|block| Tally::of(block, &arrangement.layout));
+                let of_bundles = bundled[&entry.position].get(id).copied().unwrap_or_default();
+                *tally = of_blocks.fold(of_bundles, |sum, it| sum + it);
             }
         }
-        Ok(())
+        Ok(lost)
     }
 }
 
@@ -259,7 +253,7 @@ impl State {
 pub(super) async fn write(shared: &Shared, writer: &mut Writer<'_>, checkpoint: usize) -> Result<()> {
     let entries = shared.wal.lock().entries.clone();
     for entry in entries.iter().filter(|entry| entry.position.0 == checkpoint && entry.run.get().is_none()) {
-        let block = entry.contents.get().expect("a record of this worker's").pack();
+        let block = entry.contents().pack();
         let mut run = writer.write_block(&record::LAYOUT, block).await?;
         (run.entries[0].bounds, run.highest) = (Key::everything(), None);
         entry.run.get_or_init(|| Arc::new(run));
@@ -300,18 +294,13 @@ pub(super) async fn run(shared: Arc<Shared>) -> Result<()> {
     let (mut stored, sizes, mut folded_at) = (shared.stored.subscribe(), shared.objects.sizes.wal, 0);
     while stored.changed().await.is_ok() {
         let durable = shared.objects.checkpoints.borrow().start;
-        let (mut entries, bytes) = {
+        let (entries, bytes) = {
             let wal = shared.wal.lock();
             (Vec::from_iter(wal.entries.iter().filter(|entry| entry.position.0 < durable).cloned()), wal.bytes())
         };
-        // One that the last fold couldn't read is tried again as if it were new.
         let is_old = entries.first().is_some_and(|oldest| oldest.position.0.max(folded_at) + sizes.commits <= durable);
         let are_many = entries.iter().filter(|entry| !entry.is_inherited).count() >= sizes.commits;
         if is_old || are_many || bytes >= sizes.bytes / 2 && durable > folded_at && !entries.is_empty() {
-            for entry in &entries {
-                let _ = entry.load(&shared).await;
-            }
-            entries.retain(|entry| entry.contents.get().is_some());
             fold(&shared, &entries).await?;
             tracing::debug!(records = entries.len(), "folded the write-ahead log");
             folded_at = durable;
@@ -335,7 +324,7 @@ async fn fold(shared: &Shared, entries: &[Arc<Entry>]) -> Result<()> {
     // A view that is replaced keeps its name, so bundles of one name may differ in their keys from one record to another.
     let mut groups = BTreeMap::<_, Vec<(Layout, Vec<Bundle>)>>::new();
     for (entry, ids) in entries.iter().zip(&ids) {
-        for bundle in &entry.contents.get().expect("it has been read").bundles {
+        for bundle in &entry.contents().bundles {
             let [Some(bundle), _] = bundle.split(|id| ids.binary_search(&id).ok().map(|_| id)) else { continue };
             let layout = targets[&bundle.ids().next().expect("it has rows")].layout.without_sums();
             let alike = groups.entry((bundle.name, &entry.kept)).or_default();
@@ -354,7 +343,7 @@ async fn fold(shared: &Shared, entries: &[Arc<Entry>]) -> Result<()> {
     let with_blocks = |id: ArrangementId, bundled: Option<Arc<Run>>, has_blocks: bool| {
         let (arrangement, mut runs) = (&targets[&id], Vec::from_iter(bundled));
         for (entry, _) in entries.iter().zip(&ids).filter(|(_, ids)| has_blocks && ids.binary_search(&id).is_ok()) {
-            let blocks = entry.contents.get().expect("it has been read").blocks_of(id);
+            let blocks = entry.contents().blocks_of(id);
             runs.extend(blocks.filter_map(|block| run_within(block, &arrangement.layout, entry.kept.as_ref())));
         }
         arrangement.trace(runs)

@@ -192,7 +192,7 @@ impl Trace {
     }
 
     /// The parts of those objects that it needs.
-    pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let blocks = self.runs.iter().flat_map(|run| &run.entries).filter_map(Entry::extent);
         blocks.chain(self.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing)))
     }

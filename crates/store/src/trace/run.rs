@@ -214,6 +214,16 @@ impl Run {
         !self.objects.is_empty()
     }
 
+    /// Where those of its segments are that lie in these `objects`.
+    pub fn segments_in(&self, objects: &BTreeSet<ObjectName>) -> impl Iterator<Item = Extent> {
+        let has_any = self.objects.iter().any(|(object, _)| objects.contains(object));
+        self.entries
+            .iter()
+            .take_while(move |_| has_any)
+            .filter_map(Entry::extent)
+            .filter(|it| objects.contains(&it.object))
+    }
+
     /// The layer of a stored run.
     pub fn layer(&self) -> Layer {
         let first = || self.entries[0].extent().map(|it| Layer(it.object, it.offset)).expect("a stored run");

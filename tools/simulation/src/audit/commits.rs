@@ -17,7 +17,7 @@ use seamline_store::{ArrangementId, Catalogs, Manifest, Trace};
 
 use super::ledger::Table;
 use super::steps::Steps;
-use super::{Audit, at_once, contents, evolution, indexes, upgrades};
+use super::{Audit, at_once, contents, evolution, indexes, stored, upgrades};
 use crate::clock;
 use crate::marks::Mark;
 use crate::names::{REPLACED, WRONG_STORE, stem};
@@ -164,6 +164,7 @@ impl Audit {
                     && matches!(commit.trailing.cause(id), Some(Overrun::BulkChange | Overrun::Upstream));
                 assert!(
                     is_for_bulk
+                        || stored::may_be_damaged()
                         || Mark::WorkWasCostly.count() + Mark::WorkStalled.count() + Mark::TrailedForOwnerLimit.count()
                             > 0,
                     "{} trails for {:?}, though work is free",
@@ -221,6 +222,7 @@ impl Audit {
         };
         tracing::info!("{committed}");
         if let Some(last) = last
+            && !stored::may_have_dropped_state(&last.catalog, &committed.definitions)
             && !upgrades::compare(&last.catalog, &committed.catalog, &committed.definitions)
         {
             evolution::count(&last.catalog, &last.commit.trailing.views().collect(), &committed.definitions);
@@ -353,7 +355,13 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
             && (!was_ready || may_restart || has_been_failed())
             && relation.failure().is_some_and(|reason| reason.contains("its creation was cancelled"));
         let has_cause = was_cancelled || is_too_costly(&view.state) && view.index.is_none() || upstream_has_failed;
-        assert!(!has_failed(view) || has_cause, "{} fails without cause: {:?}", relation.name, view.state);
+        let is_damaged = stored::has_failed_for_damage(view);
+        assert!(
+            !has_failed(view) || has_cause || is_damaged,
+            "{} fails without cause: {:?}",
+            relation.name,
+            view.state
+        );
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
         let is_trailing = steps.trailed_before(next.commit.generation, next.commit.epoch, id);
@@ -366,7 +374,7 @@ fn compare_views(last: &Committed, next: &Committed, cancelled: &BTreeSet<Relati
         let may_be_waiting = !was_due || has_shadows(last) || has_shadows(next) || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         // Counted where it begins, and not if a client has asked for it.
-        Mark::ViewFailed.hit_if(has_failed(view) && !was_cancelled && !upstream_has_failed);
+        Mark::ViewFailed.hit_if(has_failed(view) && !was_cancelled && !upstream_has_failed && !is_damaged);
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };

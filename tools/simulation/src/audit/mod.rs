@@ -14,6 +14,7 @@ pub mod ledger;
 mod objects;
 pub mod placement;
 mod steps;
+pub mod stored;
 pub mod suspects;
 mod upgrades;
 

@@ -15,6 +15,7 @@ use seamline_node::Worker;
 pub use self::define::FAVOURS_JOINS;
 pub use self::evolve::LONG_STALL;
 pub use self::write::HAS_PAGES;
+use crate::audit::stored::may_be_damaged;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::Name;
@@ -109,7 +110,7 @@ impl Session {
 /// Whether it says that a fault was in the way, and that nothing happened.
 fn is_refusal(error: &Error) -> bool {
     let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;
-    error.state == SqlState::UNAVAILABLE || is_garbled
+    error.state == SqlState::UNAVAILABLE || is_garbled || error.is_damage() && may_be_damaged()
 }
 
 /// Turns an error that says only that another client was quicker into a refusal.

@@ -12,9 +12,9 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use seamline_core::ObjectName;
+use seamline_core::{Extent, ObjectName};
 
-use super::{Ailment, Node, Service, Trouble};
+use super::{Ailment, Node, Service, Trouble, World};
 use crate::audit::at_once;
 use crate::dice;
 use crate::marks::Mark;
@@ -22,6 +22,34 @@ use crate::names::COORDINATORS;
 
 /// What an upload takes a straggler.
 const STRAGGLING_UPLOAD: Duration = Duration::from_millis(2500);
+
+/// How the reads of one file fail, while the bucket answers all others.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ReadFault {
+    /// One bit of each extent is wrong, and the rest of the file is sound.
+    Flipped,
+    Missing,
+    Refused,
+    Hanging,
+}
+
+impl ReadFault {
+    pub const ALL: [Self; 5] = [Self::Flipped, Self::Flipped, Self::Missing, Self::Refused, Self::Hanging];
+}
+
+impl World {
+    /// Fails the reads of these `extents` until it [heals](Self::heal), and those of their metadata replicas if it `includes_replicas`.
+    pub fn fail_reads(&self, extents: &[Extent], fault: ReadFault, includes_replicas: bool) {
+        tracing::info!("{fault:?}: {extents:?}; their replicas too: {includes_replicas}");
+        let mut faults = self.read_faults.lock();
+        for folder in ["objects"].into_iter().chain(includes_replicas.then_some("spares")) {
+            for Extent { object, offset, .. } in extents {
+                let path = Path::from(format!("{folder}/{object}"));
+                faults.entry(path).or_insert((fault, Vec::new())).1.push(*offset);
+            }
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Objects(pub &'static Node);
@@ -39,6 +67,27 @@ impl Objects {
         }
         Mark::ObjectRefused.hit();
         self.request(|| Err(Error::Generic { store: "simulated", source: "refused".into() })).await
+    }
+
+    /// Deals a read of `path` its [`ReadFault`], if it has one. Returns the offsets of the bytes that are to be wrong.
+    async fn fail_read(self, path: &Path, is_head: bool) -> Result<Vec<u64>> {
+        let fault_now = || self.0.world.read_faults.lock().get(path).cloned();
+        let Some((fault, offsets)) = fault_now() else { return Ok(Vec::new()) };
+        Mark::ReadFailed.hit();
+        let error = match fault {
+            ReadFault::Flipped => return Ok(offsets),
+            ReadFault::Missing => Error::NotFound { path: path.to_string(), source: "it is hidden".into() },
+            _ if is_head => return Ok(Vec::new()),
+            // The only refusal that can be made without HTTP.
+            ReadFault::Refused => Error::Generic { store: "LocalFileSystem", source: "refused".into() },
+            ReadFault::Hanging => {
+                while fault_now().is_some() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                return Ok(Vec::new());
+            }
+        };
+        self.request(|| Err(error)).await
     }
 }
 
@@ -81,6 +130,7 @@ impl ObjectStore for Objects {
         } else if path.as_ref() == "probe" && self.0.world.has(Trouble::Unpingable(self.0.name)) {
             std::future::pending::<()>().await;
         }
+        let flipped = self.fail_read(path, options.head).await?;
         let (world, path) = (self.0.world, path.clone());
         let is_coordinator = COORDINATORS.contains(&self.0.name);
         let get = move || match is_coordinator && world.astray.lock().contains(&path) {
@@ -88,6 +138,15 @@ impl ObjectStore for Objects {
             false => at_once(world.objects.get_opts(&path, options)),
         };
         let mut got = self.request(get).await?;
+        if !flipped.is_empty() {
+            let range = got.range.clone();
+            let flip = move |bytes: Bytes| {
+                let byte = |(byte, at): (&u8, u64)| byte ^ u8::from(flipped.contains(&at));
+                bytes.iter().zip(range.clone()).map(byte).collect()
+            };
+            let GetResultPayload::Stream(bytes) = got.payload else { unreachable!("objects are in memory") };
+            got.payload = GetResultPayload::Stream(bytes.map_ok(flip).boxed());
+        }
         if world.ails(Service::Bucket, self.0.name, Ailment::Garbling) && dice::chance(0.3) {
             Mark::ReadGarbled.hit();
             let garble = |bytes: Bytes| {

@@ -20,6 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use seamline_store::log::Memory;
 use tokio::sync::oneshot;
 
+pub use self::bucket::ReadFault;
 pub use self::disk::Disks;
 use self::network::Port;
 pub use self::process::Process;
@@ -114,6 +115,8 @@ pub struct World {
     objects: Arc<InMemory>,
     /// Those of the `objects` that have gone [astray](Ailment::Astray), and so count as not being in the bucket.
     astray: Mutex<BTreeSet<Path>>,
+    /// The files that no node can read, each with the offsets of the extents that the fault is aimed at.
+    read_faults: Mutex<BTreeMap<Path, (ReadFault, Vec<u64>)>>,
     register: Arc<Memory>,
     audit: Mutex<Audit>,
 }
@@ -122,8 +125,8 @@ impl World {
     pub fn new(window: usize) -> &'static Self {
         let (objects, register) = (Arc::new(InMemory::new()), Arc::new(Memory::default()));
         let audit = Mutex::new(Audit::new(objects.clone(), register.clone()));
-        let (agenda, troubles, listeners, astray) = Default::default();
-        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, astray, register, audit }))
+        let (agenda, troubles, listeners, astray, read_faults) = Default::default();
+        Box::leak(Box::new(Self { window, agenda, troubles, listeners, objects, astray, read_faults, register, audit }))
     }
 
     pub fn audit(&self) -> MutexGuard<'_, Audit> {
@@ -160,6 +163,7 @@ impl World {
 
     pub fn heal(&self) {
         self.troubles.lock().clear();
+        self.read_faults.lock().clear();
     }
 
     /// A worker's partitions in the latest commit, in even shares.

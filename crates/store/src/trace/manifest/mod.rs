@@ -17,7 +17,7 @@ mod read;
 mod write;
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -81,6 +81,12 @@ impl Manifest {
                 (id, rows + record.typical.rows, bytes + record.run.packed_bytes() / record.ids.len() as u64)
             })
         })
+    }
+
+    /// The segments of its arrangements that lie in these `objects`, each with its relation.
+    pub fn segments_in(&self, objects: &BTreeSet<ObjectName>) -> Vec<(RelationId, Extent)> {
+        let runs = self.traces.iter().flat_map(|(id, trace)| trace.runs.iter().map(|run| (id.relation, run)));
+        runs.flat_map(|(relation, run)| run.segments_in(objects).map(move |extent| (relation, extent))).collect()
     }
 
     /// The objects that a stored changelog segment needs, its own among them.
