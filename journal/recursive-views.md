@@ -81,5 +81,5 @@ the earlier end of rounds shows in the last column, and the skipping of empty le
 - Tried with no test: sinks and indexes while a view gets more levels, `TRUNCATE`, `now()` in a step, up to five workers, and kills, joins and restarts of all nodes in a rebuild.
 - A read learns that a view lacks levels from `Snapshot::unreadable`, which waits a second for the store. If that is slower, the read gets `55S02` and doesn't wait.
 - The levels' check for overflow lowers a join's limit from 2^48 rows by the number of levels, to 2^41 at the least.
-- Under `UNION`, of equal values that look different (`1.0` and `1.00`) in one level, a view shows the least and a read the first. `VERIFY` can report that.
+- Under `UNION`, of equal values that look different (`1.0` and `1.00`) in one level, a view showed the least and a read the first, [until both took the least](bugs/recursive-union-showed-another-look.md).
 - Hot keys are not salted in a step's joins.

@@ -41,3 +41,21 @@ hidden one's, so both lose them. That the view's own expression fails on some ro
 The order of joins, timing and the sizes of state still depend on hidden rows.
 
 **Upgrade.** A stored plan doesn't say which tests were the reader's. So a view is built again if it inlines a plain view and has a test that can fail beneath a filter, an unnest or a join, or in a join's condition or key.
+
+## Restricted readers
+
+**Problem.** The copy that can't fail could still [exhaust a limit](bugs/limits-told-of-hidden-rows.md), and a reader's tests chose the rows on which the view's own cast failed.
+
+| option | verdict |
+| --- | --- |
+| Push no copy of a test that can grow | A long constant in a `CASE`, or `try_cast(repeat(...))`, crosses as a test that can't fail. And an owner's `a \|\| b = c` would no longer guard a view's cast. |
+| Catch the limit as an error of the row | A limit is the statement's, and is met by whatever allocates next. |
+| Treat a row on which the view fails as hidden | A row that should be shown would be dropped in silence. |
+| **A list of leakproof functions, for restricted readers only** | Chosen. Nobody else's plans change. |
+
+The reader is whoever names the view: the session's user, or the owner of the view that does. So an owner's tests in a view on a view cross as before.
+
+The view's columns that can fail are computed after its joins and filters, as PostgreSQL computes them. That leaves its tests, keys and aggregates. If one of those can fail on a row that is not shown, nothing crosses,
+so the statement fails or not whatever the reader asks. Letting just key lookups cross would tell which keys fail, which was the bug.
+
+**What stays.** That some row fails the view's own test. And a materialized view keeps the plan that it got while its owner could read the tables.

@@ -154,7 +154,7 @@ def test_a_cast_beneath_a_view_quotes_no_row_that_its_join_hides(cluster, restri
 
 def test_no_kind_of_statement_quotes_a_row_that_a_views_own_cast_fails_on(cluster):
     cluster.sql("CREATE VIEW numbers AS SELECT id, tenant, secret::int AS x FROM loads")
-    ana = share(cluster, "SELECT id, x FROM numbers JOIN acl USING (tenant)")
+    ana = share(cluster, "SELECT id, x FROM numbers JOIN acl USING (tenant) WHERE x > 0")
     for statement in [
         "INSERT INTO ana.own SELECT id + 10, x FROM v",
         "INSERT INTO ana.own SELECT id + 10, x FROM v RETURNING x",

@@ -1,8 +1,8 @@
 """A view that an earlier release planned wrongly is right after the upgrade, or has failed and says what to do."""
 
-from harness import Upstream, outcome, patiently, until
+from harness import Upstream, outcome, patiently, team, until
 from harness.following import catch_up
-from harness.releases import first_release, previous_release
+from harness.releases import first_release, previous_release, release_of_format_33
 
 
 def upgrade(cluster, views):
@@ -82,3 +82,60 @@ def test_a_view_of_the_first_release_on_xml_or_on_the_order_of_jsonb(launch, sta
     assert "list the column as text" in error_of(cluster, "as_text")
     assert "the order of the keys" in error_of(cluster, "ordered")
     assert cluster.value("SELECT * FROM whole") == "<a/>"
+
+
+def test_the_views_that_format_33_had_wrong(launch):
+    with release_of_format_33():
+        cluster = launch(workers=1)
+    cluster.sql(
+        """CREATE TABLE t (id int PRIMARY KEY, n int, s text COLLATE "C", u text, x float8, at timestamptz);
+        INSERT INTO t VALUES (1, 1, 'Évry', 'ǅ', 1, '2020-01-01'), (7, 0, '0x10', 'a', 'NaN', '2020-01-01');
+        CREATE TABLE keys (k int PRIMARY KEY); INSERT INTO keys VALUES (1), (2)""",
+        "CREATE FUNCTION same(a text, b text) RETURNS boolean LANGUAGE sql AS 'SELECT lower(a) = lower(b)'",
+    )
+    views = {
+        "by_or": "SELECT id, k FROM t JOIN keys ON k = id OR k = 2 / n",
+        "by_list": "SELECT id FROM t WHERE NOT EXISTS (SELECT FROM keys WHERE k IN (id, 2 / n))",
+        "by_clock": "SELECT id FROM (SELECT * FROM t JOIN keys ON k = id) j WHERE at::date + 2 / n < now()",
+        "subtotals": "SELECT id, id + 1.5 AS k FROM t GROUP BY ROLLUP (id, id::numeric + 1.5)",
+        "of_function": "SELECT id FROM t WHERE same(s, 'Évry')",
+        "of_bytes": "SELECT lower(convert_from(convert_to(s, 'UTF8'), 'UTF8')) FROM t",
+        "in_polygon": "SELECT id FROM t WHERE point(x, 1) <@ polygon '((0,0),(4,0),(4,3),(0,3))'",
+        "on_earth": "SELECT earth_distance(ll_to_earth(x, 1), ll_to_earth(1, 2)) FROM t",
+        "by_letter": "SELECT id FROM t WHERE u ~* 'ǅ'",
+        "by_pattern": "SELECT id FROM t WHERE u ~* u",
+        "of_hex": "SELECT try_cast(s AS float8) FROM t",
+    }
+    kept = "SELECT k, x::real, u ~* '^[a-z]', s::int FROM t JOIN keys ON k = n OR k = id WHERE at > now()"
+
+    def differing():
+        with cluster.connect() as connection:
+            pairs = {
+                name: [outcome(connection, it) for it in (f"SELECT * FROM {name}", query)]
+                for name, query in views.items()
+            }
+        answer = lambda it: it.sqlstate or sorted(it.rows, key=str)  # noqa: E731
+        return [name for name, (view, read) in pairs.items() if answer(view) != answer(read)]
+
+    upgrade(cluster, views | {"kept": kept})
+    assert differing() == []
+    cluster.sql("DELETE FROM t WHERE id = 7")
+    assert differing() == []
+
+
+def test_a_restricted_readers_view_no_longer_tests_hidden_rows(launch, monkeypatch):
+    monkeypatch.setenv("PGPASSWORD", team.PASSWORD)
+    with release_of_format_33():
+        cluster = team.set_up(
+            launch(workers=1),
+            team.TABLES,
+            """CREATE TABLE t (id int, pay int); CREATE TABLE shown (id int);
+            INSERT INTO t VALUES (1, 1); INSERT INTO shown VALUES (1);
+            CREATE VIEW v AS SELECT * FROM t WHERE id IN (SELECT id FROM shown); GRANT SELECT ON v TO ana""",
+        )
+    long = "repeat('x', pay)"
+    team.log_in(cluster, "ana").execute(
+        f"CREATE MATERIALIZED VIEW ana.m AS SELECT id FROM v WHERE length({long} || {long} || {long}) > 0"
+    )
+    upgrade(cluster, {"kept": "SELECT * FROM v"})
+    assert cluster.sql("INSERT INTO t VALUES (2, 60000000)", "SELECT * FROM ana.m") == [(1,)]

@@ -16,7 +16,7 @@ pub type Revisions = &'static [(&'static str, u32)];
 
 /// The parts whose results, errors or stored state have changed since a release, or that are gone. Entries look like
 /// `("function Strings.Lower", 1)`, `("operator TopN", 1)`, `("transform Spread", 1)` and `("type Numeric", 1)`.
-const REVISIONS: Revisions = &[];
+const REVISIONS: Revisions = &[("function Geometry.EarthMetres", 1), ("function Geometry.InPolygon", 1)];
 
 thread_local! {
     static PRETENDED: Cell<Revisions> = const { Cell::new(&[]) };

@@ -25,10 +25,13 @@ const ROWS_AT_A_TIME: usize = 128;
 const MOST_COMPUTED_BYTES: usize = 8 << 20;
 
 impl Scalar {
-    /// Its values for some sampled `columns`; none if it fails on a row, or they are too large. No estimate is worth an error.
+    /// Its values for some sampled `columns`; none if it fails on a row, or they may be too large. No estimate is worth an error,
+    /// least of all one that tells of a row that a view hides.
     pub(crate) fn evaluate_on_sample(&self, columns: &[ArrayRef]) -> Option<ArrayRef> {
         let rows = columns[0].len();
-        if self.as_var().is_some() || rows <= ROWS_AT_A_TIME {
+        if self.may_grow() {
+            return None;
+        } else if self.as_var().is_some() || rows <= ROWS_AT_A_TIME {
             return self.evaluate(columns, rows).ok();
         }
         let (mut parts, mut room) = (Vec::new(), MOST_COMPUTED_BYTES);

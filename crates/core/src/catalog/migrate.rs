@@ -132,7 +132,7 @@ impl Catalog {
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let (unowned, shortened) = (self.unowned(format), self.shortened_names(format));
         let misplanned =
-            Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(self, it, format)).map(|(id, _)| id));
+            Vec::from_iter(self.views().filter(|&(id, it)| may_be_misplanned(self, id, it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
         let undated = self.undated_readers(format);
@@ -227,13 +227,13 @@ impl Catalog {
 
     /// The views with state that use a part whose meaning has changed or may be misplanned, and all that are fed from those.
     fn outdated(&self, format: u32) -> BTreeSet<RelationId> {
-        let has_changed = |view: &View| {
+        let has_changed = |id, view: &View| {
             format < HAS_PHYSICAL_PLANS
-                || may_be_misplanned(self, view, format)
+                || may_be_misplanned(self, id, view, format)
                 || view.physical.iter().flat_map(|plan| &plan.parts).any(|part| !semantics::is_current(part))
         };
         let running = || self.views().filter(|(_, view)| view.has_state());
-        let mut outdated = BTreeSet::from_iter(running().filter(|(_, view)| has_changed(view)).map(|(id, _)| id));
+        let mut outdated = BTreeSet::from_iter(running().filter(|&(id, view)| has_changed(id, view)).map(|(id, _)| id));
         let mut known = 0;
         while std::mem::replace(&mut known, outdated.len()) < outdated.len() {
             for (id, view) in running() {

@@ -4,9 +4,12 @@
 
 use std::collections::BTreeSet;
 
-use super::{Catalog, Noun, Relation, Sql, View, template_calls};
+use super::{Catalog, Noun, Relation, Sql, View, stored_calls, template_calls};
+use crate::RelationId;
+use crate::access::Securable;
 use crate::expr::Expr;
 use crate::plan::Plan;
+use crate::rights::Rights;
 use crate::source::UpstreamTypes;
 
 /// How a followed column of `xml` has its type.
@@ -15,8 +18,8 @@ const FOLLOWED_XML: &str = "upstream_other(142)";
 /// Parts of the SQL that may go by letters' case or class.
 const CASED_SPELLINGS: [&str; 8] = ["substring", "lower", "upper", "initcap", "ilike", "~", "regexp_", "similar"];
 
-/// Whether a `view`, in a catalog that was stored in this `format`, may have a plan with other rows or errors than its query has.
-pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> bool {
+/// Whether the `view` with this `id`, in a catalog that was stored in this `format`, may have a plan with other rows or errors than its query has.
+pub(super) fn may_be_misplanned(catalog: &Catalog, id: RelationId, view: &View, format: u32) -> bool {
     let suspect = || Suspect::new(catalog, view);
     (format < 31 && suspect().may_test_hidden_rows())
         || (format < 25 && ranks_by_a_subquery(&view.plan))
@@ -32,6 +35,16 @@ pub(super) fn may_be_misplanned(catalog: &Catalog, view: &View, format: u32) -> 
         })
         || (format < 31 && suspect().knows_only_ascii_letters())
         || (format < 32 && (suspect().may_have_lost_a_collation() || suspect().calls_a_changed_template()))
+        || (format < 34 && {
+            let it = suspect();
+            it.may_lack_errors_of_an_or()
+                || tests_the_clock_late(&view.plan)
+                || it.has_a_restricted_reader(catalog, id)
+                || it.may_have_missed_a_key_of_grouping_sets()
+                || it.may_have_kept_an_arguments_collation()
+                || it.may_have_refused_hexadecimal_floats()
+                || it.may_match_a_titlecase_letter()
+        })
 }
 
 /// A view, with all that its query names, however indirectly.
@@ -141,6 +154,55 @@ impl<'a> Suspect<'a> {
             && template_calls::may_have_changed(&self.inlined_text())
     }
 
+    /// A join on `OR` raised the errors only of the pairs with equal keys. `IN` and `ANY` may stand for `OR`.
+    fn may_lack_errors_of_an_or(&self) -> bool {
+        let has_fallible_condition = |it: &Plan| condition_of(it).is_some_and(Expr::can_fail);
+        has(&self.view.plan, &has_fallible_condition) && self.has_word(&["or", "in", "any", "some"])
+    }
+
+    /// Its plan let a test reach the rows that a plain view hides from the test's author, where it could fail or exhaust the memory.
+    fn has_a_restricted_reader(&self, catalog: &Catalog, id: RelationId) -> bool {
+        let is_plain_view = |id: RelationId| catalog.get(id).is_some_and(|it| it.noun() == Noun::PlainView);
+        let inlined = self.named.iter().filter_map(|it| Some((catalog.find(&it.name)?.0, it.sql()?)));
+        let mut readers = inlined.filter(|(_, sql)| !sql.is_materialized).chain([(id, &self.view.sql)]);
+        readers.any(|(reader, sql)| {
+            let rights = Rights::of(catalog, catalog.acl(&Securable::Relation(reader)).owner.clone());
+            sql.references.iter().any(|it| is_plain_view(it.relation))
+                && rights.role.is_none()
+                && self.view.plan.upstream().into_iter().any(|scanned| !rights.may_select(scanned))
+        })
+    }
+
+    /// A key with a cast to `numeric` was not matched with an expression in which that cast is implicit, nor the reverse.
+    fn may_have_missed_a_key_of_grouping_sets(&self) -> bool {
+        self.has_word(&["rollup", "cube", "sets"]) && self.has_word(&["numeric", "decimal", "dec"])
+    }
+
+    /// The arguments of a user's function didn't meet in one collation, and the result of `convert_from` was not in `C`.
+    fn may_have_kept_an_arguments_collation(&self) -> bool {
+        let text = self.inlined_text();
+        self.named.iter().any(|it| it.noun() == Noun::Function) && self.may_have_lost_a_collation()
+            || text.contains("convert_from") && CASED_SPELLINGS.iter().any(|it| text.contains(it))
+    }
+
+    /// `0x10` and `nan(1)` were no floats, also in the constants that were computed when the view was created.
+    fn may_have_refused_hexadecimal_floats(&self) -> bool {
+        stored_calls::parses_floats(&self.view.plan) || ["0x", "nan("].iter().any(|it| self.inlined_text().contains(it))
+    }
+
+    /// A letter such as `ǅ`, which is neither its upper nor its lower case, matched itself in a pattern that ignores case.
+    fn may_match_a_titlecase_letter(&self) -> bool {
+        let text = self.inlined_text();
+        let is_titlecase = |it: char| matches!(it, 'ǅ' | 'ǈ' | 'ǋ' | 'ǲ');
+        stored_calls::may_match_other_letters(&self.view.plan)
+            || text.contains(is_titlecase) && CASED_SPELLINGS.iter().any(|it| text.contains(it))
+    }
+
+    /// Whether [its SQL](Self::inlined_text) has any of these `words`.
+    fn has_word(&self, words: &[&str]) -> bool {
+        self.inlined_text().split(|c: char| !c.is_alphabetic() && c != '_').any(|word| words.contains(&word))
+    }
+
     /// Its SQL and that of the plain views and functions in it, in lower case.
     fn inlined_text(&self) -> String {
         let inlined = self.named.iter().filter_map(|it| it.sql()).filter(|sql| !sql.is_materialized);
@@ -156,15 +218,33 @@ impl<'a> Suspect<'a> {
     }
 }
 
+/// The condition of a join, beside its keys.
+fn condition_of(plan: &Plan) -> Option<&Expr> {
+    match plan {
+        Plan::Join { condition, .. } => condition.as_ref(),
+        Plan::RangeJoin(join) => join.condition.as_ref(),
+        _ => None,
+    }
+}
+
+/// A test that reads the clock and can fail met fewer rows than it does in a read.
+fn tests_the_clock_late(plan: &Plan) -> bool {
+    has(plan, &|it| {
+        let test = if let Plan::Filter(_, test) = it { Some(test) } else { condition_of(it) };
+        test.is_some_and(Expr::can_fail) && has(it, &|it| matches!(it, Plan::Now))
+    })
+}
+
 /// Whether `plan` is a join whose condition can fail, or whose keys can as they are computed.
 fn has_fallible_join_condition(plan: &Plan) -> bool {
-    let (condition, on) = match plan {
-        Plan::Join { condition, on, .. } => (condition, on),
-        Plan::RangeJoin(join) => (&join.condition, &join.on),
+    let on = match plan {
+        Plan::Join { on, .. } => on,
+        Plan::RangeJoin(join) => &join.on,
         _ => return false,
     };
     let can_fail = |side: usize, column: usize| matches!(plan.inputs()[side], Plan::Project(_, values) if values[column].can_fail());
-    condition.iter().any(Expr::can_fail) || on.iter().any(|&(left, right)| can_fail(0, left) || can_fail(1, right))
+    condition_of(plan).is_some_and(Expr::can_fail)
+        || on.iter().any(|&(left, right)| can_fail(0, left) || can_fail(1, right))
 }
 
 /// Ties were broken by a column that only a comparison with `now()` or a subquery had added.

@@ -13,6 +13,7 @@ pub mod name;
 mod physical;
 mod relation;
 mod shadow;
+mod stored_calls;
 mod template_calls;
 mod view;
 

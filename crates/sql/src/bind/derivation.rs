@@ -20,7 +20,7 @@ use super::expr::call::arguments;
 use super::expr::{Value, unnest};
 use crate::error::{COLLATION_MISMATCH, INDETERMINATE_COLLATION};
 use crate::parse::fold;
-use crate::scalar::{Derivation, Function, Node, Scalar, Unicode};
+use crate::scalar::{Derivation, Function, Node, Scalar, Unicode, Var};
 use crate::value::Type;
 
 /// The functions that compare texts or classify their characters, beside those of regular expressions.
@@ -68,6 +68,11 @@ fn is_named(call: &ast::Function, test: impl Fn(&str) -> bool) -> bool {
 /// Whether it is `text[]` here, and `name[]` in PostgreSQL.
 fn gives_names(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if is_named(call, |name| name == "current_schemas"))
+}
+
+/// Whether it is a call that gives text, and takes a `name` in PostgreSQL where it takes a `text` here.
+fn takes_a_name(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call) if is_named(call, |name| name == "convert_from"))
 }
 
 /// The operands that have a say in an expression's collation, unless all do. Those of `OVER` and `ORDER BY` have none.
@@ -134,7 +139,7 @@ impl Binder<'_> {
         let outer = mem::take(&mut self.in_c.ctypes.operands);
         let value = bind(self);
         let (mut operands, value) = (mem::replace(&mut self.in_c.ctypes.operands, outer), value?);
-        self.in_c.ctypes.has_collate |= value.ty == Type::Name || gives_names(expr);
+        self.in_c.ctypes.has_collate |= value.ty == Type::Name || gives_names(expr) || takes_a_name(expr);
         let derived = match expr {
             _ if gives_names(expr) => Some(Derivation::ImplicitC),
             _ if !self.in_c.ctypes.has_collate => return Ok(value),
@@ -151,18 +156,51 @@ impl Binder<'_> {
                 if let Some(deciding) = deciding(expr) {
                     operands.retain(|operand| deciding.iter().any(|it| address(it) == operand.address));
                 }
-                let of_literal = (value.ty != Type::Name).then_some(Derivation::Default);
+                let literal = if takes_a_name(expr) { Derivation::ImplicitC } else { Derivation::Default };
+                let of_literal = (value.ty != Type::Name).then_some(literal);
                 let merged = self.merged(operands.iter().filter_map(|it| it.derivation.or(of_literal)))?;
                 self.require_collation(merged.filter(|_| needs_a_collation(expr)))?;
                 merged.or(Some(Derivation::of_type(value.ty)))
             }
         };
-        Ok(match derived.zip(self.derivation([&value])) {
-            Some((derived, own)) if derived != own && value.ty.foreign().is_none() => {
-                Scalar { ty: value.ty, node: Node::Call(Function::Unicode(Unicode::Derived(derived)), vec![value]) }
+        Ok(self.in_collation(value, derived))
+    }
+
+    /// The same `value`, marked as being in the `wanted` collation if it is a text in another.
+    fn in_collation(&mut self, value: Scalar, wanted: Option<Derivation>) -> Scalar {
+        match wanted.zip(self.derivation([&value])) {
+            Some((wanted, own)) if wanted != own && value.ty.foreign().is_none() => {
+                Scalar { ty: value.ty, node: Node::Call(Function::Unicode(Unicode::Derived(wanted)), vec![value]) }
             }
             _ => value,
-        })
+        }
+    }
+
+    /// The `arguments` of a user's function as a quoted body sees them: all in the collation in which the first `given` meet, or if
+    /// there is none, each in that of its type.
+    pub(super) fn in_one_collation(&mut self, arguments: Vec<Scalar>, given: usize) -> Vec<Scalar> {
+        self.in_c.ctypes.has_collate |= arguments.iter().any(|it| it.ty == Type::Name);
+        let met = self.derivation(&arguments[..given]).map(Derivation::of_column).filter(|it| *it != Derivation::Unset);
+        let mark = |value: Scalar| {
+            let wanted = met.unwrap_or(Derivation::of_type(value.ty));
+            self.in_collation(value, Some(wanted))
+        };
+        arguments.into_iter().map(mark).collect()
+    }
+
+    /// Fails unless the column of a recursive query, whose terms give it these values, has the collation of its first term.
+    pub(super) fn check_recursive_collation(&mut self, query: &str, column: &str, terms: [Var; 2]) -> Result<()> {
+        let terms = terms.map(|var| self.derivation([&var.into()]));
+        let overall = self.merged(terms.into_iter().flatten())?;
+        match terms[0].zip(overall) {
+            Some((first, overall)) if first.of_column() != overall.of_column() && !self.is_stored => {
+                Err(COLLATION_MISMATCH.error(format!(
+                    "recursive query \"{query}\" column \"{column}\" has another collation in its non-recursive term than \
+                     overall: add a COLLATE clause to that term"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn merged(&self, operands: impl Iterator<Item = Derivation> + Clone) -> Result<Option<Derivation>> {

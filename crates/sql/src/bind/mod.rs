@@ -36,6 +36,7 @@ use sqlparser::tokenizer::Location;
 
 use self::columns::Name;
 use self::expr::coerce::Value;
+pub use self::expr::function::yields_to_users;
 use self::expr::subquery::Subquery;
 use self::expr::zone::Zones;
 use self::query::group::Key;
@@ -156,6 +157,8 @@ pub struct Binder<'a> {
     in_view: bool,
     /// The existing view whose query is being bound again, with the types that its columns had then.
     rebound: Option<RelationId>,
+    /// The view whose query is being bound from the catalog, and whose owner so reads what that names.
+    reading_view: Option<RelationId>,
     /// Whether comparisons stay as they are written, where a view's would be rewritten. `VERIFY` takes no rewrite on trust.
     is_as_written: bool,
     /// What `now()` is, outside views.
@@ -228,6 +231,8 @@ struct Scope {
     reads: usize,
     /// What `GROUP BY` groups by, once that is bound.
     group_keys: Vec<Key>,
+    /// Whether numbers become `numeric` just where they do in PostgreSQL, so that keys are matched as they are there.
+    has_plain_numerics: bool,
     /// Each table's primary key, and all its columns.
     keys: Vec<(Vec<Id>, Vec<Var>)>,
     /// The columns that an outer join pads with NULL, and those of them that are NULL only then.
@@ -269,6 +274,7 @@ impl<'a> Binder<'a> {
             now_parameter: None,
             in_view: false,
             rebound: None,
+            reading_view: None,
             is_as_written: false,
             now: context.now,
             zones: Zones::all((context.setting)("timezone")),
@@ -538,6 +544,9 @@ impl<'a> Binder<'a> {
         table.rel.share_volatile_calls();
         if self.in_view {
             table.rel.coarsen_clocks(&mut self.ids);
+        }
+        if self.in_view || self.rebound.is_some() {
+            table.rel.seal_against_growing_values();
         }
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();

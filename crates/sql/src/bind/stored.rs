@@ -7,8 +7,10 @@
 
 use std::sync::Arc;
 
+use seamline_core::access::Securable;
 use seamline_core::catalog::name::{qualify, split};
 use seamline_core::catalog::{Reference, Relation, Sql, SystemColumns};
+use seamline_core::rights::Rights;
 use seamline_core::{RelationId, Result, SqlState};
 use sqlparser::ast::{ObjectName, Spanned};
 use sqlparser::tokenizer::{Location, Span};
@@ -18,7 +20,7 @@ use super::{Binder, Output, Table, Zones};
 use crate::introspect::earlier_columns::seen;
 use crate::introspect::pg_catalog::is_catalogs;
 use crate::parse::{is_system_schema, offset, quote_qualified, reparse};
-use crate::rel::{Fence, Ties, keep};
+use crate::rel::{Fence, Rel, Source, Ties, keep};
 use crate::scalar::Scalar;
 use crate::value::Type;
 
@@ -49,6 +51,8 @@ impl<'a> Binder<'a> {
             let vars = table.vars();
             let rel = table.rel.break_ties(&mut self.ids, &vars, Ties::Everywhere);
             table.rel = rel.project(keep(vars)).fenced(&mut self.ids, Fence::Stored);
+        } else if self.is_restricted_from(&table.rel)? {
+            table.rel = table.rel.behind_restricting_barrier(&mut self.ids);
         } else {
             table.rel = table.rel.behind_security_barrier(&mut self.ids);
         }
@@ -60,6 +64,17 @@ impl<'a> Binder<'a> {
             Vec::from_iter(view.columns.iter().map(|it| (String::new(), Scalar::null(Type::of(it)).into())));
         view.visible().into_iter().zip(&columns).for_each(|(index, output)| values[index].1 = output.value());
         self.table(table.rel, values)
+    }
+
+    /// Whether whoever names a plain view with this `query` may not read all that it scans.
+    fn is_restricted_from(&self, query: &Rel) -> Result<bool> {
+        let catalog = self.context.catalog;
+        let rights = match self.reading_view {
+            Some(view) => Rights::of(catalog, catalog.acl(&Securable::Relation(view)).owner.clone()),
+            None => self.context.actor.rights(catalog)?,
+        };
+        let is_hidden = |it: &Rel| matches!(it, Rel::Scan(Source::Relation(id, _), _) if !rights.may_select(*id));
+        Ok(rights.role.is_none() && query.has(&is_hidden))
     }
 
     /// Fails if a view that lists no system columns is valid both with those of the first release and with the later ones, and
@@ -96,6 +111,7 @@ impl<'a> Binder<'a> {
                 binder.zones = Zones { operations: operations.clone(), ..Zones::all(sql.zone.clone()) };
                 (binder.stored_references, binder.system_columns) = (sql.references.clone(), system_columns.clone());
                 binder.rebound = sql.is_materialized.then_some(id).or(binder.rebound);
+                binder.reading_view = Some(id);
                 let default = Tables::beneath(binder.context.catalog, view).default_ctype();
                 let outer = binder.in_c.ctypes.of_view.replace(default);
                 let table = binder.query(&query);

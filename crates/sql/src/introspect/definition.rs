@@ -3,17 +3,18 @@
 //! These texts are only shown. A stored definition is bound as it was written, so no slip here can change what it reads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
 use seamline_core::catalog::{Collation, Column, Expiry, Noun, Reference, Relation, Sql};
 use seamline_core::index::Index;
 use seamline_core::{Catalog, RelationId};
-use sqlparser::ast::SetExpr;
+use sqlparser::ast::{Expr, SetExpr, Spanned, visit_expressions, visit_relations};
 use sqlparser::tokenizer::{Span, Token};
 
+use crate::bind::yields_to_users;
 use crate::parse::{
-    Edits, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
+    Edits, FunctionBody, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
 };
 use crate::value::Type;
 
@@ -44,6 +45,7 @@ pub fn query(sql: &Sql, catalog: &Catalog, Rewrite { names_public, has_stand_ins
         stand_ins.insert(reference.relation, name);
     }
     rename(sql, catalog, &stand_ins, names_public, &mut edits);
+    qualify_built_ins(sql, catalog, &mut edits);
     if !definitions.is_empty() {
         match first_with_query(&sql.text) {
             Some(at) => edits.replace(&(at..at), format!("{}, ", definitions.join(", "))),
@@ -150,6 +152,40 @@ fn rename(
             if is_renamed || names_public || schema != PUBLIC || has_moved(&reference.at) {
                 edit(&reference.at, qualified);
             }
+        }
+    }
+}
+
+/// Adds the `edits` that keep a user's function from taking the place of a built-in one that the text calls.
+fn qualify_built_ins(sql: &Sql, catalog: &Catalog, edits: &mut Edits) {
+    let mut names = Vec::new();
+    let mut note_call = |expr: &Expr| {
+        names.extend(if let Expr::Function(call) = expr { Some(call.name.clone()) } else { None });
+        ControlFlow::<()>::Continue(())
+    };
+    if let Ok(query) = reparse(&sql.text, |parser| parser.parse_query()) {
+        _ = visit_expressions(&query, &mut note_call);
+        // A function in `FROM` has the syntax of a relation.
+        _ = visit_relations(&query, |name| {
+            names.push(name.clone());
+            ControlFlow::<()>::Continue(())
+        });
+    } else if let Ok(body) = FunctionBody::parse(&sql.text) {
+        _ = visit_expressions(&body.expr, &mut note_call);
+    }
+    for written in names.into_iter().filter(|it| it.span() != Span::empty()) {
+        let at = offset(&sql.text, written.span().start)..offset(&sql.text, written.span().end);
+        let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident().map(fold)));
+        let name = match &parts[..] {
+            [name] if yields_to_users(name) => name,
+            [.., schema, name] if schema == PUBLIC => name,
+            _ => continue,
+        };
+        let is_taken =
+            || catalog.iter().any(|(_, it)| it.noun() == Noun::Function && split(&it.name).1 == format!("{name}()"));
+        let is_call = sql.text[at.end..].trim_start().starts_with(['(', '/', '-']);
+        if is_call && sql.references.iter().all(|it| it.at.start != at.start) && is_taken() {
+            edits.replace(&at, format!("pg_catalog.{}", quote(name)));
         }
     }
 }

@@ -349,9 +349,8 @@ impl Rel {
     }
 
     /// Whether it reads a table or a view. The system catalog is too small to be worth a rewrite.
-    #[recursive]
     fn reads_relation(&self) -> bool {
-        matches!(self, Self::Scan(Source::Relation(..), _)) || self.inputs().into_iter().any(Self::reads_relation)
+        self.has(&|it| matches!(it, Self::Scan(Source::Relation(..), _)))
     }
 }
 

@@ -19,7 +19,6 @@ use super::small_groups::rows_per_key;
 use super::{Aggregate, JoinKind, JoinMethod, Rel, Source};
 use crate::scalar::{Calendar, Comparison, Fold, Function, Id, Ids, Node, Scalar, SqlCompiler, Var};
 use crate::statistics::Statistics;
-use crate::value::Type;
 
 /// The most calls in a value that is traced further towards its table, as each projection on the way may multiply them.
 const MAX_TRIED_SIZE: usize = 100;
@@ -41,7 +40,7 @@ pub(super) struct EarlyValue {
 impl EarlyValue {
     /// Of a `value` of these `rows`. `None` unless it can fail, but does on no sampled row: finding the rows of a batch that fail is slow.
     pub fn of(value: &Scalar, rows: &Rel, statistics: &Statistics, ids: &mut Ids) -> Option<Self> {
-        if !value.can_fail() || may_grow(value) || works_on_sample(value.clone(), rows, statistics).is_none() {
+        if !value.can_fail() || value.may_grow() || works_on_sample(value.clone(), rows, statistics).is_none() {
             return None;
         }
         let (read, result) = (value.columns(), ids.define(value.clone().or_null()));
@@ -77,14 +76,6 @@ impl EarlyValue {
         Scalar::from(self.has_failed.0)
             .choose(is_null.clone().compare(Comparison::Same, is_null), Scalar::boolean(true))
     }
-}
-
-/// Whether a part of `value` may outgrow the memory, as `lpad('x', n)` may. That fails a view, and can't be turned into a NULL.
-#[recursive]
-fn may_grow(value: &Scalar) -> bool {
-    let ty = value.ty;
-    let has_any_size = ty.is_text() || ty.element().is_some() || [Type::Bytea, Type::Json, Type::Jsonb].contains(&ty);
-    has_any_size && value.can_fail_itself() || value.arguments().iter().any(may_grow)
 }
 
 /// Whether `value` reads one sampled relation of `rows`, and fails on none of that sample.

@@ -104,6 +104,11 @@ impl Scalar {
         self.is_null().or_null().is_null()
     }
 
+    /// A test that never fails, and passes the rows on which this test is true or fails.
+    pub fn is_true_or_fails(&self) -> Self {
+        Self::test(Function::IsTrue, vec![self.clone()]).or_null().or_else(Self::boolean(true))
+    }
+
     /// Wraps it in a `handler` of its errors. It stays fit to be the key of a join.
     pub fn handle_errors(&mut self, handler: fn(Self) -> Self) {
         match &mut self.node {

@@ -12,6 +12,7 @@ mod band_exists;
 mod canonical;
 mod clock;
 mod clock_errors;
+mod clock_tests;
 mod decorrelate;
 mod differences;
 mod early_values;
@@ -26,6 +27,7 @@ mod keys;
 mod lift;
 mod moving_bounds;
 mod or_join;
+mod or_join_errors;
 mod prune;
 mod push;
 mod range_join;
@@ -33,6 +35,7 @@ mod reach;
 mod recursion;
 mod reduce;
 mod redundant;
+mod restricted_views;
 mod security_barrier;
 mod small_groups;
 mod ties;
@@ -116,6 +119,10 @@ pub enum Fence {
     Plain,
     /// The [boundary of a plain view](security_barrier).
     SecurityBarrier,
+    /// The same for a [restricted reader](restricted_views), which only leakproof tests cross.
+    Restricting,
+    /// One of those that no test crosses.
+    Opaque,
     /// All of a materialized view's rows. It leaves out no value that can fail.
     Stored,
 }
@@ -331,8 +338,8 @@ impl Rel {
     }
 
     /// The same rows, behind a fence: nothing that can fail is moved beneath it.
-    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it is `Stored`, it is removed as tests
-    /// are pushed down.
+    /// It is a sort that has nothing to do, which no `ORDER BY` or `LIMIT` gives. Unless it is `Stored` or `Opaque`, it is removed
+    /// as tests are pushed down.
     pub fn fenced(self, ids: &mut Ids, fence: Fence) -> Self {
         let (input, rank) = (Box::new(self), ids.var(Type::BigInt));
         Self::Sort { input, order: Vec::new(), offset: 0, limit: None, rank, has_many_rows: false, fence }
@@ -448,9 +455,7 @@ impl Rel {
     pub fn expose_order(&mut self, ids: &mut Ids) -> Vec<Sort> {
         let is_fence = self.is_fence();
         match self {
-            Self::Sort { input, fence: Fence::Plain | Fence::SecurityBarrier, .. } if is_fence => {
-                input.expose_order(ids)
-            }
+            Self::Sort { input, fence, .. } if is_fence && *fence != Fence::Stored => input.expose_order(ids),
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
             // In a read this is a mere filter, and a view must have the same order as the read that verifies it.
@@ -478,8 +483,11 @@ impl Rel {
 
     /// The same rows with just these columns, in a form that is ready to run: tests as early as they can be, joins
     /// with their keys, no column that isn't needed, and every key and operand a plain column.
-    pub fn optimize(self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
+    pub fn optimize(mut self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
+        let mut clocks = clock_tests::MovingClocks::default();
+        self.place_clock_tests(&mut clocks);
         let mut rel = self.push(Vec::new());
+        rel.join_moved_clocks(&clocks, ids);
         rel.remove_redundant();
         rel.join_on_elements(planner, ids);
         if planner.broadcasts != Broadcasts::Inapplicable {
@@ -488,6 +496,7 @@ impl Rel {
             rel.group_early();
         }
         planner.plan(&mut rel, ids);
+        rel.guard_or_joins();
         let mut rel = rel.prune_to(ids, keep(columns.iter().copied()));
         if planner.broadcasts != Broadcasts::Inapplicable
             && rel.compute_before_joins(planner.catalog, planner.statistics, ids)
@@ -585,6 +594,12 @@ impl Rel {
         self.inputs().iter().flat_map(|input| input.columns()).for_each(|var| _ = free.remove(&var.id));
         free.extend(self.inputs().into_iter().flat_map(Self::free));
         free
+    }
+
+    /// Whether it, or any operator beneath it, passes a `test`.
+    #[recursive]
+    pub fn has(&self, test: &dyn Fn(&Self) -> bool) -> bool {
+        test(self) || self.inputs().into_iter().any(|input| input.has(test))
     }
 
     /// Whether two evaluations of it may differ.

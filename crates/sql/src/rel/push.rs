@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use recursive::recursive;
 
+use super::clock_tests::is_held;
 use super::infer::{across_equalities, common_to_choices, implied_for, rejects_nulls};
 use super::keys::take;
 use super::security_barrier::infallible_prefilters;
@@ -37,6 +38,13 @@ impl Rel {
     /// The rows of this that pass `tests`.
     #[recursive]
     pub(super) fn push(self, mut tests: Vec<Scalar>) -> Self {
+        if !matches!(self, Self::Filter(..) | Self::Join { .. })
+            && tests.iter().any(is_held)
+            && (self.can_fail() || tests.iter().any(|test| test.can_fail() && !is_held(test)))
+        {
+            let (held, others) = tests.into_iter().partition(is_held);
+            return self.push(others).filter(held);
+        }
         let (is_inner, is_fence) = (self.loses_padding_to(&tests), self.is_fence());
         let pushed = match self {
             Self::Values(..) | Self::Scan(..) => self,
@@ -91,14 +99,17 @@ impl Rel {
                 Self::Values(input.columns(), vec![nulls]).filter(vec![Scalar::boolean(false)])
             }
             Self::Sort { input, order, offset, limit, rank, has_many_rows, mut fence } => {
-                let may_cross = |test: &mut Scalar| is_fence && !test.can_fail() && !test.is_volatile();
+                let is_let_in = |test: &Scalar| fence != Fence::Restricting || test.is_leakproof();
+                let is_open = is_fence && fence != Fence::Opaque;
+                let may_cross =
+                    |test: &mut Scalar| is_open && !test.can_fail() && !test.is_volatile() && is_let_in(test);
                 let mut below = Vec::from_iter(tests.extract_if(.., may_cross));
-                if let (Fence::SecurityBarrier, Self::Project(_, columns)) = (fence, &*input) {
+                if let (Fence::SecurityBarrier | Fence::Restricting, Self::Project(_, columns)) = (fence, &*input) {
                     let renamed = renamed(columns);
-                    below.extend(tests.iter().flat_map(|test| infallible_prefilters(test, &renamed)));
+                    below.extend(tests.iter().flat_map(|test| infallible_prefilters(test, &renamed)).filter(is_let_in));
                 }
                 // No later pass moves a test beneath a projection, so such a fence has done its work.
-                if is_fence && fence != Fence::Stored && matches!(*input, Self::Project(..)) {
+                if is_open && fence != Fence::Stored && matches!(*input, Self::Project(..)) {
                     return input.push(below).filter(tests);
                 }
                 if !below.is_empty() {
@@ -173,17 +184,19 @@ impl Rel {
         }
     }
 
+    /// Whether it plainly has no rows.
+    pub(super) fn has_no_rows(&self) -> bool {
+        match self {
+            Self::Filter(_, tests) if tests.contains(&Scalar::boolean(false)) => true,
+            Self::Filter(input, _) | Self::Project(input, _) => input.has_no_rows(),
+            _ => false,
+        }
+    }
+
     /// Whether it plainly has no rows, and may be left out. A view or a followed table is read even for no rows, as that
     /// may have to fail.
     fn is_void(&self) -> bool {
-        fn has_no_rows(rel: &Rel) -> bool {
-            match rel {
-                Rel::Filter(_, tests) if tests.contains(&Scalar::boolean(false)) => true,
-                Rel::Filter(input, _) | Rel::Project(input, _) => has_no_rows(input),
-                _ => false,
-            }
-        }
-        has_no_rows(self) && self.reads_only_plain_tables()
+        self.has_no_rows() && self.reads_only_plain_tables()
     }
 
     /// Whether all that it reads are tables that clients write, which can always be read.

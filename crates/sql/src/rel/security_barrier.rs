@@ -4,23 +4,25 @@
 //! [`push`](super::push) moves a reader's expressions beneath a projection, and it moves none that can fail beneath a
 //! [fence](Rel::fenced). Other tests still reach the view's tables, and so their keys and indexes. So does a copy of each that can
 //! fail, which keeps the rows that it fails on.
+//!
+//! A reader who may not read those tables gets [a stricter barrier](super::restricted_views).
 
 use std::collections::BTreeSet;
 
 use recursive::recursive;
 
+use super::clock_tests::is_held;
 use super::infer::implied_for;
 use super::keys::reads_only;
 use super::{Fence, Rel};
-use crate::scalar::{Function, Id, Ids, Scalar};
+use crate::scalar::{Id, Ids, Scalar};
 
 /// Tests of these `columns` that can't fail, and pass every row on which `test` is true or fails.
 ///
 /// They cross the barrier in its place, so a reader's `WHERE raw ~ '^[0-9]+$'` still keeps rows from the view's joins and its
 /// `raw::int`. The test itself stays above, and fails only if the view shows the row.
 pub(super) fn infallible_prefilters(test: &Scalar, columns: &BTreeSet<Id>) -> Vec<Scalar> {
-    let lenient = reads_only(test, columns)
-        .then(|| Scalar::test(Function::IsTrue, vec![test.clone()]).or_null().or_else(Scalar::boolean(true)));
+    let lenient = reads_only(test, columns).then(|| test.is_true_or_fails());
     // No key can be looked up by the lenient copy, but one may be by what an `OR` implies.
     implied_for(test, columns).into_iter().chain(lenient).collect()
 }
@@ -44,7 +46,7 @@ impl Rel {
             Self::Sort { .. } | Self::Recursion(_) => false,
             Self::Aggregate { keys, .. } if keys.is_empty() => false,
             // It would follow this filter's own tests, and see only the rows that pass them: see `Scalar::all`.
-            Self::Filter(input, _) => !matches!(**input, Self::Scan(..)),
+            Self::Filter(input, tests) => !matches!(**input, Self::Scan(..)) || tests.iter().any(is_held),
             Self::Join { .. } | Self::Unnest(..) => true,
             Self::Values(..)
             | Self::Scan(..)

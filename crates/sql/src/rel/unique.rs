@@ -133,6 +133,10 @@ impl Rel {
             {
                 renamed(input.unique_keys(), &keep(kept.clone())).iter().map(|key| key | &[element.id].into()).collect()
             }
+            Self::Union(columns, inputs) if inputs[1..].iter().all(Self::has_no_rows) => {
+                let own = inputs[0].columns().into_iter().map(Scalar::from);
+                renamed(inputs[0].unique_keys(), &Vec::from_iter(columns.iter().copied().zip(own)))
+            }
             _ => Vec::new(),
         }
     }

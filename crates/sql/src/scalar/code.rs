@@ -199,7 +199,8 @@ impl Scalar {
             code: Code { scalar, as_list }.encode().into(),
             arguments: ids.into_iter().map(|id| position(id, row)).collect(),
             returns: if as_list { self.ty.list_type() } else { self.ty.data_type() },
-            can_fail: self.can_fail(),
+            // So the engine moves no value that may outgrow the memory to rows that a join drops.
+            can_fail: self.can_fail() || self.may_grow(),
         }
     }
 

@@ -105,7 +105,10 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
 impl Scalar {
     /// Its value for each row. Its columns' ids are indices into `columns`, which may be dictionary-encoded.
     pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        if self.is_volatile() {
+        // Here, and not where the parameter is met, as `OrNull` would take this for a row's error.
+        if self.has_parameters() {
+            return Err(SqlState::INTERNAL.error("a parameter of a generic plan has no value"));
+        } else if self.is_volatile() {
             let (stable, columns) = self.with_random_columns(columns, rows)?;
             return stable.column(&columns, rows);
         }
@@ -242,7 +245,7 @@ impl Scalar {
                 let reason = arguments[1].as_literal().flatten().filter(|_| error.state.as_str().starts_with('2'));
                 reason.map(|it| SqlState::NOT_SUPPORTED.error(format!("{}: {it}", error.message))).unwrap_or(error)
             }),
-            Function::Parameter(_) => Err(SqlState::INTERNAL.error("a parameter of a generic plan has no value")),
+            Function::Parameter(_) => unreachable!("`evaluate` refuses it"),
             Function::Random(_) => unreachable!("`evaluate` made it a column"),
             _ => {
                 let (mut values, mut bytes) = (Vec::with_capacity(arguments.len()), 0);

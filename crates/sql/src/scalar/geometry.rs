@@ -3,12 +3,15 @@
 //! No type holds a point or a polygon. A point is two doubles here, and a polygon is its text, such as `((0,0),(4,0),(4,3))`.
 
 use arrow::array::ArrayRef;
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use super::arithmetic::check_float;
 use crate::error::INVALID_TEXT;
 use crate::value::Type;
 use crate::value::rows::Rows;
+
+const CHECK_VIOLATION: SqlState = SqlState::new("23514");
 
 /// Coordinates that differ by no more than this are equal, as in PostgreSQL.
 const TOLERANCE: f64 = 1e-6;
@@ -37,10 +40,10 @@ impl Geometry {
                     if last.as_ref().is_none_or(|last| last.0 != text) {
                         last = Some((text, corners(text)?));
                     }
-                    Ok(has(&last.as_ref().expect("a polygon").1, [x, y]))
+                    has(&last.as_ref().expect("a polygon").1, [x, y])
                 })
             }
-            Self::EarthMetres => rows.map4(|a, b, c, d| Ok(metres([a, b], [c, d]))),
+            Self::EarthMetres => rows.map4(|a, b, c, d| Ok(metres(on_earth([a, b])?, on_earth([c, d])?))),
             Self::EarthMiles => rows.map4(|a, b, c, d| Ok(miles([a, b], [c, d]))),
         }
     }
@@ -68,37 +71,68 @@ fn corners(text: &str) -> Result<Vec<Point>> {
 }
 
 /// By the winding number: how often the polygon's edges, all told, go around the point.
-fn has(corners: &[Point], [x, y]: Point) -> bool {
-    let relative = corners.iter().map(|corner| [corner[0] - x, corner[1] - y]);
-    let edges = relative.clone().zip(relative.cycle().skip(1));
-    edges.map(|(from, to)| half_crossings(from, to)).sum::<Option<i32>>() != Some(0)
+fn has(corners: &[Point], [x, y]: Point) -> Result<bool> {
+    let relative = |corner: &Point| Result::<Point>::Ok([difference(corner[0], x)?, difference(corner[1], y)?]);
+    let (first, mut winding) = (relative(&corners[0])?, 0);
+    let mut from = first;
+    for to in corners[1..].iter().map(relative).chain([Ok(first)]) {
+        let to = to?;
+        let Some(crossings) = half_crossings(from, to)? else { return Ok(true) };
+        (from, winding) = (to, winding + crossings);
+    }
+    Ok(winding != 0)
+}
+
+fn difference(a: f64, b: f64) -> Result<f64> {
+    check_float(a - b, a.is_infinite() || b.is_infinite(), true)
+}
+
+fn product(a: f64, b: f64) -> Result<f64> {
+    check_float(a * b, a.is_infinite() || b.is_infinite(), a == 0.0 || b == 0.0)
 }
 
 /// How an edge crosses the positive x axis: 2 if upwards, -2 if downwards, and half that if it ends there. None if it has the origin.
-fn half_crossings(from: Point, to: Point) -> Option<i32> {
-    let side = |value: f64| i32::from(value > TOLERANCE) - i32::from(value < -TOLERANCE);
-    let ([from_x, from_y], [to_x, to_y]) = (from.map(side), to.map(side));
-    match (from_y, to_y) {
-        (_, 0) if to_x == 0 => None,
-        (0, 0) => (from_x == to_x).then_some(0),
-        (_, 0) => Some(if to_x > 0 { -from_y } else { 0 }),
-        (0, _) => Some(if from_x < 0 { 0 } else { to_y }),
-        _ if from_y == to_y || to_x < 0 && from_x <= 0 => Some(0),
-        _ if to_x >= 0 && from_x > 0 => Some(2 * to_y),
-        _ => match side((to[0] - from[0]) * to[1] - (to[1] - from[1]) * to[0]) {
-            0 => None,
-            turn => Some(if turn == to_y { 0 } else { 2 * to_y }),
-        },
-    }
+///
+/// NaN passes none of these comparisons, so each asks just what PostgreSQL asks, and not its opposite.
+fn half_crossings([from_x, from_y]: Point, [to_x, to_y]: Point) -> Result<Option<i32>> {
+    let (is_zero, is_above, is_below) =
+        (|it: f64| it.abs() <= TOLERANCE, |it: f64| it > TOLERANCE, |it: f64| it + TOLERANCE < 0.0);
+    let (is_at_least_zero, is_at_most_zero) = (|it: f64| it + TOLERANCE >= 0.0, |it: f64| it <= TOLERANCE);
+    let upwards = if is_above(to_y) { 1 } else { -1 };
+    let is_on_its_side = |it: f64| if upwards > 0 { is_above(it) } else { is_below(it) };
+    Ok(match (is_zero(from_y), is_zero(to_y)) {
+        (_, true) if is_zero(to_x) => None,
+        (true, true) => (if is_above(to_x) { is_above(from_x) } else { is_below(from_x) }).then_some(0),
+        (false, true) if !is_above(to_x) => Some(0),
+        (false, true) => Some(if is_below(from_y) { 1 } else { -1 }),
+        (true, false) => Some(if is_below(from_x) { 0 } else { upwards }),
+        _ if is_on_its_side(from_y) => Some(0),
+        _ if is_at_least_zero(to_x) && is_above(from_x) => Some(2 * upwards),
+        _ if is_below(to_x) && is_at_most_zero(from_x) => Some(0),
+        _ => {
+            let across = [product(difference(to_x, from_x)?, to_y)?, product(difference(to_y, from_y)?, to_x)?];
+            let turn = difference(across[0], across[1])?;
+            (!is_zero(turn)).then_some(if is_on_its_side(turn) { 0 } else { 2 * upwards })
+        }
+    })
 }
 
-/// The arc over the chord between two places.
-fn metres(from: Point, to: Point) -> f64 {
-    let [from, to] = [from, to].map(|place| {
-        let [latitude, longitude] = place.map(f64::to_radians);
-        let from_axis = EARTH_METRES * latitude.cos();
-        [from_axis * longitude.cos(), from_axis * longitude.sin(), EARTH_METRES * latitude.sin()]
-    });
+/// `ll_to_earth`: the point in space of a latitude and a longitude.
+fn on_earth(place: Point) -> Result<[f64; 3]> {
+    let radians = |degrees: f64| match degrees.is_infinite() {
+        true => Err(SqlState::OUT_OF_RANGE.error("input is out of range")),
+        false => check_float(degrees.to_radians(), true, degrees == 0.0),
+    };
+    let (latitude, longitude) = (radians(place[0])?, radians(place[1])?);
+    if latitude.is_nan() || longitude.is_nan() {
+        return Err(CHECK_VIOLATION.error("value for domain earth violates check constraint \"on_surface\""));
+    }
+    let from_axis = EARTH_METRES * latitude.cos();
+    Ok([from_axis * longitude.cos(), from_axis * longitude.sin(), EARTH_METRES * latitude.sin()])
+}
+
+/// The arc over the chord between two such points.
+fn metres(from: [f64; 3], to: [f64; 3]) -> f64 {
     let chord = from.iter().zip(to).map(|(a, b)| (a - b) * (a - b)).sum::<f64>().sqrt();
     2.0 * EARTH_METRES * (chord / (2.0 * EARTH_METRES)).clamp(0.0, 1.0).asin()
 }

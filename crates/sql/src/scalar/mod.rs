@@ -17,6 +17,7 @@ mod failure;
 mod geometry;
 mod json_path;
 mod jsonb;
+mod leakproof;
 mod like;
 mod local;
 mod math;
@@ -486,6 +487,11 @@ impl Scalar {
             Node::Column(id) => BTreeSet::from([*id]),
             _ => self.arguments().iter().flat_map(Self::columns).collect(),
         }
+    }
+
+    /// Whether it, or any part of it, passes a `test`.
+    pub fn has_part(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.arguments().iter().any(|argument| argument.has_part(test))
     }
 
     /// Replaces each outermost part for which `with` has something.

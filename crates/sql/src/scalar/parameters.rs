@@ -19,7 +19,7 @@ impl Scalar {
     }
 
     pub fn has_parameters(&self) -> bool {
-        self.as_parameter().is_some() || self.arguments().iter().any(Self::has_parameters)
+        self.has_part(&|part| part.as_parameter().is_some())
     }
 
     /// The same with these values, each an array of one row, and with what follows from them computed.

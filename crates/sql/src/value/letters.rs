@@ -80,6 +80,16 @@ impl Ctype {
         class
     }
 
+    /// The lower and the upper case of a character. A letter such as `ǅ` is neither.
+    pub fn cases_of(self, c: char) -> ClassUnicode {
+        let cases = if self == Self::Ascii && !c.is_ascii() || !contains(&CASED, c) {
+            [c; 2]
+        } else {
+            [to_lower(c), to_upper(c)]
+        };
+        ClassUnicode::new(cases.map(|c| ClassUnicodeRange::new(c, c)))
+    }
+
     /// `class` with the lower and the upper case of each of its members.
     pub fn in_any_case(self, mut class: ClassUnicode) -> ClassUnicode {
         let mut cased = self.restrict(class.clone());

@@ -9,6 +9,7 @@ pub mod array;
 pub mod datetime;
 pub mod exponential;
 mod foreign;
+mod hex_float;
 mod interval;
 pub mod json;
 mod key;

@@ -17,8 +17,8 @@ use super::datetime::{Qualifier, parse_interval, parse_time, parse_timestamp};
 use super::json::{Json, Jsonb, parse_jsonb};
 use super::rows::{Input, Output};
 use super::time::{self, Cursor, DAY};
-use super::{Interval, MAX_NAME_BYTES, Numeric, SmallNumeric, Type};
-use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG, unsupported};
+use super::{Interval, MAX_NAME_BYTES, Numeric, SmallNumeric, Type, hex_float};
+use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG};
 
 impl Type {
     /// Reads a column of this type. An error comes with the index of its value.
@@ -168,22 +168,26 @@ impl Type {
     }
 
     pub(crate) fn parse_float<T: Float + FromStr>(self, text: &str) -> Result<T> {
-        let value: T = trim(text).parse().map_err(|_| self.not_a_float::<T>(text))?;
+        let Ok(value) = trim(text).parse::<T>() else {
+            let decimal = hex_float::in_decimal(trim(text)).ok_or_else(|| self.not_a_float::<T>(text))?;
+            return self.parse_float(&decimal).map_err(|_| self.beyond_floats(text));
+        };
         let has_digits =
             || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
         if (value.is_infinite() || value.is_zero()) && has_digits() {
-            return Err(SqlState::OUT_OF_RANGE.error(format!("\"{text}\" is out of range for type {self}")));
+            return Err(self.beyond_floats(text));
         }
         Ok(value)
+    }
+
+    fn beyond_floats(self, text: &str) -> Error {
+        SqlState::OUT_OF_RANGE.error(format!("\"{text}\" is out of range for type {self}"))
     }
 
     /// PostgreSQL reads as much as is a number, and checks the range of that before it looks at the rest.
     fn not_a_float<T: Float + FromStr>(self, text: &str) -> Error {
         let mut rest = Cursor(trim(text));
         rest.sign();
-        if Cursor(rest.0).eat("0x") || Cursor(rest.0).eat("nan(") {
-            return unsupported(format!("the number \"{text}\""));
-        }
         rest.digits();
         rest.fraction();
         let mut exponent = Cursor(rest.0);

@@ -31,9 +31,11 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     current_schema current_schemas current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
-/// The built-in functions that a user's comes before. In PostgreSQL 15 such a call can mean only the user's.
-const YIELDING: &str =
-    "arg_max arg_min bit_and bit_or bit_xor earth_distance json_value max_by min_by pg_input_is_valid";
+/// Whether a user's function comes before the built-in one of this name. In PostgreSQL 15 such a call can mean only the user's.
+pub fn yields_to_users(name: &str) -> bool {
+    let names = "arg_max arg_min bit_and bit_or bit_xor earth_distance json_value max_by min_by pg_input_is_valid";
+    names.split(' ').any(|it| it == name)
+}
 
 /// PostgreSQL's documented functions that we lack, and the beginnings of whole families of them.
 const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d atand atanh bit_count bound_box broadcast \
@@ -49,7 +51,7 @@ const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d at
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
         let (mut name, at) = self.function_name(&function.name)?;
-        if self.yields_to_users(&name, function)? {
+        if self.means_users(&name, function)? {
             name.insert_str(0, "public.");
         }
         let value =
@@ -60,10 +62,10 @@ impl Binder<'_> {
         })
     }
 
-    /// Whether a call with one of the [`YIELDING`] names has as many arguments as a user's function of that name takes.
-    fn yields_to_users(&self, name: &str, call: &ast::Function) -> Result<bool> {
+    /// Whether a call with a name that [`yields_to_users`] has as many arguments as a user's function of that name takes.
+    fn means_users(&self, name: &str, call: &ast::Function) -> Result<bool> {
         let FunctionArguments::List(list) = &call.args else { return Ok(false) };
-        if self.is_stored || call.over.is_some() || YIELDING.split(' ').all(|it| it != name) {
+        if self.is_stored || call.over.is_some() || !yields_to_users(name) {
             return Ok(false);
         }
         let left_out = self.find_function(&call.name)?.and_then(|(_, it)| it.columns.get(list.args.len()..));

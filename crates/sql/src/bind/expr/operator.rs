@@ -225,12 +225,34 @@ impl Binder<'_> {
             self.check_sortable([&left, &right])?;
             self.guard_key_orders([&mut left, &mut right]);
         }
-        Ok(if let Some(right) = narrow(&right, left.ty, ty) {
+        let [left, right] = self.with_plain_numerics([left, right]);
+        Ok(if [left.ty, right.ty] == [Type::Numeric; 2] {
+            (left.key(), right.key())
+        } else if let Some(right) = narrow(&right, left.ty, ty) {
             (left, right)
         } else if let Some(left) = narrow(&left, right.ty, ty) {
             (left, right)
         } else {
             (self.toward(left, ty).cast(ty).key(), self.toward(right, ty).cast(ty).key())
+        })
+    }
+
+    /// Two operands, as `numeric` if PostgreSQL has them so and the clause [wants that](crate::bind::Scope::wants_plain_numerics).
+    /// The cast of an integer may be a key of `GROUP BY`.
+    fn with_plain_numerics(&mut self, sides: [Scalar; 2]) -> [Scalar; 2] {
+        let is_exact = sides.iter().all(|side| side.ty.is_number() && !side.ty.is_float());
+        let scope = self.scope();
+        if !scope.wants_plain_numerics() || !is_exact || sides.iter().all(|side| side.ty.is_integer()) {
+            return sides;
+        }
+        sides.map(|side| match side.ty {
+            Type::Numeric => side,
+            ty if ty.is_integer() => scope.as_key(side.cast(Type::Numeric)),
+            // PostgreSQL casts no decimal, so this must differ from a cast that is written.
+            _ if side.as_literal().is_none() => {
+                Scalar::call(Function::Coalesce, vec![side.cast(Type::Numeric)], Type::Numeric)
+            }
+            _ => side.cast(Type::Numeric),
         })
     }
 
@@ -334,6 +356,7 @@ impl Binder<'_> {
             }
             (_, Some(known), (a, b)) if a.into_iter().chain(b).all(is_number) => {
                 let (a, b) = (self.convert(left, a.unwrap_or(known))?, self.convert(right, b.unwrap_or(known))?);
+                let [a, b] = self.with_plain_numerics([a, b]);
                 Ok(compute(operation, a, b))
             }
             // A literal is first taken to be of the other side's type.

@@ -10,15 +10,16 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
+use std::ops::ControlFlow;
 
 use seamline_core::plan::Ranking;
 use seamline_core::{Error, Result};
-use sqlparser::ast::{self, Expr, GroupByExpr};
+use sqlparser::ast::{self, Expr, GroupByExpr, visit_expressions};
 
 use super::select::Item;
 use crate::bind::expr::call::{Call, arguments};
 use crate::bind::expr::function::is_changing;
-use crate::bind::expr::unnest;
+use crate::bind::expr::{sql_type, unnest};
 use crate::bind::{Binder, Clause, Name, Scope, bounded};
 use crate::error::{GROUPING_ERROR, refuse, too_complex, unsupported};
 use crate::parse::{Spelling, fold};
@@ -91,6 +92,11 @@ impl Scope {
         }
     }
 
+    /// Whether the current clause has [plain numerics](Self::has_plain_numerics).
+    pub(in crate::bind) fn wants_plain_numerics(&self) -> bool {
+        self.has_plain_numerics && !matches!(self.clause, Clause::Row(clause) if clause != "GROUP BY")
+    }
+
     /// The value of an expression that was written, or the key that has the same.
     pub(in crate::bind) fn as_key(&self, value: Scalar) -> Scalar {
         self.key_like(&value).map_or(value, |key| key.var.into())
@@ -109,7 +115,7 @@ impl Scope {
         let differs = !matches!(value.node, Node::Call(Function::Cast, _))
             && keys.any(|key| {
                 push_down_nots(&key.repeated).is_written_like(&push_down_nots(value))
-                    && key.spelling.as_ref().is_some_and(|own| !own.has_words_of(&Spelling::of(expr)))
+                    && key.spelling.as_ref().is_some_and(|own| !is_spelt_alike(own, &Spelling::of(expr), value))
             });
         refuse([(differs, "repeating in other words a key of grouping sets that is computed from their other keys")])
     }
@@ -126,6 +132,33 @@ impl Scope {
     fn is_key(&self, var: Var) -> bool {
         self.group_keys.iter().any(|key| key.var == var)
     }
+}
+
+/// Whether PostgreSQL takes two spellings of one `value` for the same. Where a number meets a `numeric` or a `float8`, it adds the cast
+/// that one of them may have; but for a `real`, which has operators of its own.
+fn is_spelt_alike(one: &Spelling, other: &Spelling, value: &Scalar) -> bool {
+    let is_word = |word: &&str| !["::", "cast", "numeric", "decimal", "float8", "double", "precision"].contains(word);
+    one.has_words_of(other)
+        || !value.has_part(&|part| part.ty == Type::Real)
+            && one.essentials().filter(is_word).eq(other.essentials().filter(is_word))
+}
+
+/// Whether a `SELECT` with this `order` has grouping sets, and a cast to `numeric` that elsewhere in it may be implicit.
+pub(super) fn needs_plain_numerics(select: &ast::Select, order: &[ast::OrderByExpr]) -> bool {
+    let GroupByExpr::Expressions(items, _) = &select.group_by else { return false };
+    let stop_if = |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let at_sets = |expr: &Expr| stop_if(matches!(expr, Expr::Function(call) if names_sets(&call.name)));
+    let at_cast = |expr: &Expr| {
+        stop_if(matches!(expr, Expr::Cast { data_type, .. } if sql_type(data_type).is_ok_and(|it| it == Type::Numeric)))
+    };
+    visit_expressions(items, at_sets).is_break()
+        && (visit_expressions(select, at_cast).is_break()
+            || order.iter().any(|it| visit_expressions(it, at_cast).is_break()))
+}
+
+/// Whether this is the name of `ROLLUP`, `CUBE` or `GROUPING SETS`, which the parser is given as calls.
+fn names_sets(name: &ast::ObjectName) -> bool {
+    matches!(name.to_string().to_ascii_lowercase().as_str(), "rollup" | "cube" | "grouping sets")
 }
 
 /// The same value without its comparisons with `true` and `false`, and with each `NOT` taken into what it negates.
@@ -188,6 +221,8 @@ impl Binder<'_> {
                     key.is_derived =
                         key.repeated.columns().is_subset(&ids) && sets.iter().any(|set| !set.contains(&index));
                 }
+                let has_computed_keys = self.scope().computed_keys().next().is_some();
+                self.scope().has_plain_numerics &= has_computed_keys;
                 Ok(Some(Grouping(sets)))
             }
             _ => Err(unsupported("this form of GROUP BY")),
@@ -221,12 +256,10 @@ impl Binder<'_> {
     fn sets<'e>(&mut self, item: &'e Expr, sources: &mut Sources<'e>) -> Result<Vec<Set>> {
         let (name, elements) = match unnest(item) {
             Expr::Tuple(items) => return self.sets_of_all(items, sources),
-            // The parser is given these as calls.
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if let name = name.to_string().to_ascii_lowercase()
-                    && matches!(name.as_str(), "rollup" | "cube" | "grouping sets") =>
+                if names_sets(name) =>
             {
-                (name, arguments(&list.args)?)
+                (name.to_string().to_ascii_lowercase(), arguments(&list.args)?)
             }
             key => return Ok(vec![Set::from([self.group_key(key, sources)?])]),
         };
@@ -270,7 +303,8 @@ impl Binder<'_> {
         let keys = &mut self.scope().group_keys;
         let is_cast = matches!(unnest(expr), Expr::Cast { .. });
         let is_synonym = |key: &Key| {
-            let has_other_words = key.spelling.as_ref().zip(spelling.as_ref()).is_some_and(|(a, b)| !a.has_words_of(b));
+            let has_other_words =
+                key.spelling.as_ref().zip(spelling.as_ref()).is_some_and(|(a, b)| !is_spelt_alike(a, b, &value));
             has_other_words && !key.is_constant && push_down_nots(&key.value).is_written_like(&push_down_nots(&value))
         };
         let is_synonym = !is_cast && keys.iter().any(is_synonym);

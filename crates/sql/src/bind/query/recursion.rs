@@ -93,7 +93,7 @@ impl Binder<'_> {
             return invalid("must have no aggregate functions in its recursive term");
         }
         refuse([(
-            !reads(&step.rel, &Source::WorkTable(id, Vec::new())),
+            !step.rel.has(&|it| matches!(it, Rel::Scan(Source::WorkTable(own, _), _) if *own == id)),
             "hiding the name of a recursive query within it",
         )])?;
         for (own, later) in columns.iter().zip(&step.columns) {
@@ -112,6 +112,11 @@ impl Binder<'_> {
             check_comparable(&vars)?;
         }
         let (base, step) = (self.with_types(base, &types)?, self.with_types(step, &types)?);
+        self.note_collations(&base);
+        self.note_collations(&step);
+        for ((own, first), later) in columns.iter().zip(base.columns()).zip(step.columns()) {
+            self.check_recursive_collation(&name, &own.name, [first, later])?;
+        }
         let recursion = Recursion { id, width: vars.len(), columns: vars, base, step, is_distinct };
         Ok(Table { rel: bounded(Rel::Recursion(recursion.into()))?, columns })
     }
@@ -122,8 +127,4 @@ impl Binder<'_> {
         let values: Vec<Scalar> = values.collect::<Result<_>>()?;
         Ok(table.rel.project(values.into_iter().map(|value| self.ids.define(value)).collect()))
     }
-}
-
-fn reads(rel: &Rel, source: &Source) -> bool {
-    matches!(rel, Rel::Scan(own, _) if own == source) || rel.inputs().into_iter().any(|input| reads(input, source))
 }

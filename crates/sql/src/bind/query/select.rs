@@ -57,6 +57,7 @@ impl Binder<'_> {
         self.name_windows(&select.named_window)?;
         let mut list = Vec::new();
         select.projection.iter().try_for_each(|item| self.list_item(item, &mut list))?;
+        self.scope().has_plain_numerics = super::group::needs_plain_numerics(select, order);
         let grouping = self.grouping(&select.group_by, &rel, &list)?;
         let (mut outputs, mut series) = (Vec::new(), None);
         let is_outermost = self.outermost_select == Some(select.select_token.0.span.start);

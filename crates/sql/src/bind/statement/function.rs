@@ -168,7 +168,7 @@ impl<'a> Binder<'a> {
         {
             return Err(undefined(&self.qualified(written)?.1, &values));
         }
-        let (mut values, mut arguments) = (values.into_iter(), Vec::new());
+        let (given, mut values, mut arguments) = (values.len(), values.into_iter(), Vec::new());
         for parameter in &function.columns {
             arguments.push(match values.next() {
                 Some(value) => self.convert(value, Type::of(parameter))?,
@@ -183,6 +183,8 @@ impl<'a> Binder<'a> {
         let (sql, mut zones) = (function.sql().expect("its definition"), self.zones.clone());
         if sql.zone.is_some() {
             zones.literals = Zones::all(sql.zone.clone()).literals;
+        } else {
+            arguments = self.in_one_collation(arguments, given);
         }
         let (value, clocks) = self.apart(&sql.text, |binder| {
             (binder.zones, binder.stored_references) = (zones, sql.references.clone());

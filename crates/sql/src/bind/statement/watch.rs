@@ -117,6 +117,7 @@ impl Binder<'_> {
         let table = self.apart(&view.text, |binder| {
             binder.zones = Zones::all(view.zone.clone());
             binder.stored_references.clone_from(&view.references);
+            binder.reading_view = binder.rebound;
             binder.query(&query)
         })?;
         Ok(self.finish_with(table, Ties::Everywhere))

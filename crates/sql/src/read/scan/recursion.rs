@@ -2,24 +2,27 @@
 //!
 //! A step runs only once the rows before it have been taken, so a `LIMIT` ends a recursion that would never end by itself.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::row::{RowConverter, SortField};
+use arrow::row::{OwnedRow, RowConverter, Rows, SortField};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
 use recursive::recursive;
 use seamline_core::Result;
+use seamline_core::ipc::batch_of;
 
 use super::Sources;
 use crate::read::{Batches, Query, bytes_of, session, translate};
 use crate::rel::{Recursion, Rel, Source};
-use crate::scalar::Id;
+use crate::scalar::{Id, Scalar, Var};
 use crate::value::key;
 
 /// What a set takes for a row, beside its bytes.
 const BYTES_PER_ENTRY: usize = 48;
+/// The most rows in a batch of a level that has been held whole.
+const ROWS_PER_BATCH: usize = 1024;
 
 struct Iteration {
     recursion: Recursion,
@@ -50,7 +53,7 @@ impl Iteration {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             let Some(current) = &mut self.current else {
-                self.current = Some(start(self.recursion.base.clone(), self.sources.clone()).await?);
+                self.current = Some(self.level(self.recursion.base.clone()).await?);
                 continue;
             };
             match current.try_next().await? {
@@ -69,14 +72,43 @@ impl Iteration {
                     fill(&mut step, self.recursion.id, &work);
                     // A step may wait for nothing, and the query must be open to cancellation.
                     tokio::task::yield_now().await;
-                    self.current = Some(start(step, self.sources.clone()).await?);
+                    self.current = Some(self.level(step).await?);
                 }
             }
         }
     }
 
-    /// The rows of a batch that equal no earlier one.
-    fn unseen(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+    /// The rows of the base or of one step. Under `UNION`, of equal rows that look different, it has only the least, as a view does.
+    async fn level(&mut self, rel: Rel) -> Result<Batches> {
+        let mut batches = start(rel, self.sources.clone()).await?;
+        let has_one_look = |&var: &Var| Scalar::from(var).key().as_var().is_some() || var.ty.foreign().is_some();
+        if !self.recursion.is_distinct || self.recursion.columns[..self.recursion.width].iter().all(has_one_look) {
+            return Ok(batches);
+        }
+        let types = self.recursion.columns.iter().map(|var| SortField::new(var.ty.data_type()));
+        let (converter, memory) = (RowConverter::new(types.collect())?, self.memory.new_empty());
+        let (mut places, mut least) = (HashMap::<Box<[u8]>, usize>::new(), Vec::<OwnedRow>::new());
+        while let Some(batch) = batches.try_next().await? {
+            for (key, row) in self.keys(&batch)?.iter().zip(&converter.convert_columns(batch.columns())?) {
+                match *places.entry(key.data().into()).or_insert(least.len()) {
+                    place if place == least.len() => {
+                        memory
+                            .try_grow(key.data().len() + row.data().len() + 2 * BYTES_PER_ENTRY)
+                            .map_err(translate)?;
+                        least.push(row.owned());
+                    }
+                    place if row < least[place].row() => least[place] = row.owned(),
+                    _ => {}
+                }
+            }
+        }
+        let batch =
+            |rows: &[OwnedRow]| Ok(batch_of(converter.convert_rows(rows.iter().map(OwnedRow::row))?, rows.len()));
+        Ok(stream::iter(Vec::from_iter(least.chunks(ROWS_PER_BATCH).map(batch))).boxed())
+    }
+
+    /// What the rows of a batch are compared by.
+    fn keys(&self, batch: &RecordBatch) -> Result<Rows> {
         let mut keys = batch.columns().to_vec();
         for (var, values) in self.recursion.columns.iter().zip(&mut keys).take(self.recursion.width) {
             if var.ty.foreign().is_none() {
@@ -84,8 +116,13 @@ impl Iteration {
             }
         }
         let converter = RowConverter::new(keys.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
+        Ok(converter.convert_columns(&keys)?)
+    }
+
+    /// The rows of a batch that equal no earlier one.
+    fn unseen(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let mut is_new = Vec::new();
-        for row in &converter.convert_columns(&keys)? {
+        for row in &self.keys(batch)? {
             is_new.push(self.seen.insert(row.data().into()));
             if is_new.ends_with(&[true]) {
                 self.memory.try_grow(row.data().len() + BYTES_PER_ENTRY).map_err(translate)?;

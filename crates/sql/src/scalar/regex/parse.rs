@@ -278,7 +278,7 @@ impl Parser<'_> {
                     Some(Item::Character(last)) if first <= last => self.range(first, last),
                     _ => return Err(invalid("invalid character range")),
                 },
-                Item::Character(c) => self.range(c, c),
+                Item::Character(c) => self.matches_of(c),
                 Item::Class(class) => class,
                 Item::Anchor(_) => return Err(invalid("invalid escape \\ sequence")),
             });
@@ -302,7 +302,12 @@ impl Parser<'_> {
     }
 
     fn character(&self, c: char) -> Hir {
-        self.class(self.range(c, c), false)
+        self.class(self.matches_of(c), false)
+    }
+
+    /// The characters that match this one.
+    fn matches_of(&self, c: char) -> ClassUnicode {
+        if self.flags.ignores_case { self.ctype.cases_of(c) } else { range(c, c) }
     }
 
     /// The characters that match one from `first` to `last`.
