@@ -123,4 +123,4 @@ Both are tested only in the leader's stories. We have not reproduced the evictio
 - **Costly rows look like a slow processor.** Time for more rows than the median worker's is excused, but time for dearer ones is not. So one worker in five minutes can go for them, once views are late.
   In the last row above that does harm: two views overrun their budgets on the next owner, and don't catch up.
 - The simulation has no executor, so starvation is tested only on the virtual clock and in the leader's stories.
-- A worker that passes its probes and lets no epoch end is never left out, unless it is starved, or its links or uploads are the cause.
+- A worker that passed its probes and let no epoch end was never left out. It now has [a deadline](commit-deadlines.md).

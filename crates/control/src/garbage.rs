@@ -107,9 +107,7 @@ impl Garbage {
                 Ordering::Less => true,
                 Ordering::Greater => false,
                 // The sequence number of a catalog or a record is the epoch that first named it.
-                Ordering::Equal if [ObjectName::COORDINATOR, ObjectName::RECORDER].contains(&object.writer) => {
-                    object.sequence < commit.epoch.0
-                }
+                Ordering::Equal if object.is_leaders() => object.sequence < commit.epoch.0,
                 Ordering::Equal => {
                     holdings.0.get(object.writer as usize).is_some_and(|upload| object.sequence < upload.next_sequence)
                 }

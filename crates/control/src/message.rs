@@ -78,6 +78,8 @@ pub enum ToLeader {
     Status(Ticket),
     /// It wants to hand its partitions over.
     Drain,
+    /// It can't wait any longer for the new owners' caches.
+    DrainNow,
     /// Whether it has the partitions of a [`FromLeader::Warm`] in its cache, and keeps up with them. It says so after each fetch.
     Warmed(Ticket, bool),
     /// It would take seconds to fetch what it lacks of the partitions of a [`FromLeader::SecondHome`].
@@ -113,6 +115,23 @@ pub struct StoreWait {
     pub time: Duration,
     /// What one took on average.
     pub latency: Duration,
+    /// The bytes of rows that they have stored.
+    pub row_bytes: u64,
+}
+
+/// Work that a commit waits for, and that a member can't get done, though it can reach the store and its peers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Blockage {
+    /// How long it has lasted.
+    pub age: Duration,
+    /// The [`StoreWait::row_bytes`] of a commit with as much work.
+    pub row_bytes: u64,
+    /// A bit for each kind of work that is held up. A fault of the member's own holds up the same kind again.
+    pub kinds: u8,
+    /// Whether it takes processor time, and so may only be large.
+    pub is_computing: bool,
+    /// What has happened, for operators.
+    pub why: String,
 }
 
 /// A request by which a worker shows that it can use something. It is the same for all, however much each has to do.
@@ -199,6 +218,8 @@ pub enum Progress {
     /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or this view's
     /// work has, or has panicked too late in the epoch for it to trail. `Failed` follows.
     Impasse(Option<RelationId>, Error),
+    /// It keeps a commit waiting, and sees no end to that. It says so twice a second.
+    Blocked(Blockage),
     /// It can't go on, for this reason.
     Failed(String),
     /// How far its part of this source or sink is behind, or that it has no part.

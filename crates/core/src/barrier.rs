@@ -58,8 +58,6 @@ pub struct Allowance {
     pub over_limit: BTreeSet<RelationId>,
     /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
     pub holds_large_merges: bool,
-    /// Whether second homes that are cold stay so, as a busy cluster is moving partitions or catching up with a move. Those that are warm keep up.
-    pub holds_second_homes: bool,
     /// The views that are on trial in this epoch.
     pub trial: Trial,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
@@ -96,7 +94,6 @@ impl Default for Allowance {
             is_overloaded: false,
             over_limit: BTreeSet::new(),
             holds_large_merges: false,
-            holds_second_homes: false,
             trial: Trial::default(),
             is_enforced: true,
             scanners: Vec::new(),

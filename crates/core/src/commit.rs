@@ -38,6 +38,9 @@ impl ObjectName {
     /// The writer of [earlier commits' records](Trailing::records), which is the coordinator too.
     pub const RECORDER: u32 = u32::MAX - 3;
 
+    /// How many names the leader tries for one object.
+    pub const ALTERNATIVES: u32 = 8;
+
     /// The name of a new object.
     pub const fn new(generation: Generation, writer: u32, sequence: u64) -> Self {
         Self { generation, writer, sequence, has_prefix: true }
@@ -46,6 +49,17 @@ impl ObjectName {
     /// The name of an object that only shows that a node can store one. It is garbage from the start.
     pub fn of_probe(sequence: u64) -> Self {
         Self::new(Generation(0), u32::MAX - 2, sequence).without_prefix()
+    }
+
+    /// For a catalog or a record, the name with this `number` among its [`Self::ALTERNATIVES`], of which it is the first.
+    pub fn alternative(self, number: u32) -> Self {
+        if self.is_leaders() { Self { writer: self.writer - 4 * number, ..self } } else { self }
+    }
+
+    /// Whether it is that of a catalog or a record.
+    pub fn is_leaders(self) -> bool {
+        let is_alternative = |first: u32| (0..Self::ALTERNATIVES).any(|number| self.writer == first - 4 * number);
+        is_alternative(Self::COORDINATOR) || is_alternative(Self::RECORDER)
     }
 
     /// The same name, spelt with its three numbers alone.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use seamline_core::write::{BulkWrite, Dml, Seen, Step, Ticket};
@@ -14,6 +15,7 @@ use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, 
 use seamline_store::{ArrangementId, Block, Bundle, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
+use crate::host::cold_time::ColdTime;
 use crate::host::quota::Demand;
 use crate::pointers::Pointers;
 use crate::shard;
@@ -226,6 +228,8 @@ pub struct Frame {
     overruns: Vec<(RelationId, Overrun)>,
     /// The output of backfills, in an epoch's first round.
     pub(crate) deliveries: Vec<Delivery>,
+    /// The epoch's [`ColdTime`] so far.
+    cold_time: Duration,
 }
 
 /// What a worker tells all others in a round of flows, or the sum of what all have told.
@@ -243,6 +247,20 @@ pub trait Peers: Send + Sync {
     /// Sends each worker its frame, this worker too, and returns the frame from each. All workers make the same sequence
     /// of calls, so a peer is at most one call ahead.
     async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>>;
+}
+
+/// Peers that tell each other their [`ColdTime`].
+pub(crate) struct SharingColdTime(pub Arc<dyn Peers>, pub Arc<ColdTime>);
+
+#[async_trait]
+impl Peers for SharingColdTime {
+    async fn exchange(&self, mut frames: Vec<Frame>) -> Result<Vec<Frame>> {
+        let own = self.1.read();
+        frames.iter_mut().for_each(|frame| frame.cold_time = own);
+        let frames = self.0.exchange(frames).await?;
+        self.1.hear(frames.iter().map(|frame| frame.cold_time).max().unwrap_or_default());
+        Ok(frames)
+    }
 }
 
 /// One worker's end of the exchange.

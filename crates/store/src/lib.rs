@@ -45,8 +45,8 @@ pub use batch::sorted::Sorted;
 pub use batch::truncator::{Mark, Truncator};
 pub use block::{Block, Paging};
 pub use bucket::{
-    Bucket, FailedRead, Note, RequestTimes, create_folder, folder_at, forget_store, refreshing_credentials,
-    sync_with_parent,
+    Bucket, FailedRead, Note, RequestTimes, StuckUpload, create_folder, folder_at, forget_store,
+    refreshing_credentials, sync_with_parent,
 };
 pub use bundle::{Bundle, Bundler, Grouping};
 pub use executor::{Class, Executor, Pool, Threads};

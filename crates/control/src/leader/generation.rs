@@ -158,7 +158,7 @@ pub(crate) struct LiveGeneration {
     is_overloaded: bool,
     /// See [`Allowance::over_limit`].
     over_limit: BTreeSet<RelationId>,
-    /// Whether a handover is under way. The next generation will name other second homes.
+    /// Whether a handover is under way.
     pub(crate) is_handing_over: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
@@ -854,15 +854,12 @@ impl LiveGeneration {
         // Backfills also take of the store, the network and the caches, where no executor can put the epochs first.
         let stops_new_views = self.protection && (self.is_late(now.elapsed) || self.is_full);
         self.throttled_by = self.is_full.then_some("live load").or(stops_new_views.then_some("staleness"));
-        // Lateness holds back no second home. A slow worker may be its cause, and that goes only to warm ones.
-        let is_moving = self.is_handing_over || !self.recovery.is_over(now.elapsed);
         let allowance = Allowance {
             starts_steps: !self.is_stuck(now.elapsed),
             stops_new_views,
             is_overloaded: self.is_overloaded,
             over_limit: self.over_limit.clone(),
             holds_large_merges: self.recovery.is_busy() && self.is_handing_over,
-            holds_second_homes: self.recovery.is_busy() && is_moving,
             trial: if data_epoch { take(&mut self.trial) } else { Trial::default() },
             is_enforced: self.protection,
             scanners: roster.scanners(),

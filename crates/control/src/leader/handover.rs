@@ -4,7 +4,7 @@
 //! > Partitions go to a worker that is warm, or else to where a failure would send them. They move only between generations.
 //!
 //! A handover has a *plan*, which is the ownership that it aims at, and gets there in *steps*. Each step is a new generation, in which the
-//! new owners that are warm have their gains, and all other partitions stay. A drain is one step, with a deadline.
+//! new owners that are warm have their gains, and all other partitions stay. A drain is one step, whose deadline is the draining worker's.
 //!
 //! **Why a join ends.** A newcomer's step depends on no other worker's cache, and is taken [`MAX_DELAY`] after it became possible at the
 //! latest. Other generations restart neither that wait nor the warming: a worker is told again only if its gain has changed, and then
@@ -18,8 +18,6 @@ use seamline_core::{Ownership, Partition};
 use crate::message::{FromLeader, Ticket};
 use crate::{Action, LinkId};
 
-/// A draining worker leaves after twice this, whatever has happened.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a step waits for more new owners to get warm, and for the cluster to recover from the last change of generation.
 const MAX_DELAY: Duration = Duration::from_secs(15);
 
@@ -34,8 +32,10 @@ pub(crate) struct Handover {
     plan: Option<OwnedShares>,
     new_owners: BTreeMap<LinkId, NewOwner>,
     last_ticket: Ticket,
-    /// When a drain's step is taken, warm or not.
-    deadline: Option<Duration>,
+    /// Whether the plan is that of a drain.
+    is_drain: bool,
+    /// The draining workers that can wait no longer. Their step is taken, warm or not.
+    in_a_hurry: BTreeSet<LinkId>,
     /// When a step first became possible, since the last was taken.
     possible_since: Option<Duration>,
     /// The shares of the next generation, once the present one is ending for them.
@@ -60,6 +60,10 @@ impl Handover {
         (self.candidates, self.plan) = (candidates.to_vec(), Some(plan));
     }
 
+    pub(crate) fn hurry(&mut self, link: LinkId) {
+        self.in_a_hurry.insert(link);
+    }
+
     pub(crate) fn warmed(&mut self, link: LinkId, ticket: Ticket, is_warm: bool) {
         if let Some(new_owner) = self.new_owners.get_mut(&link).filter(|it| it.ticket == ticket) {
             new_owner.is_warm = is_warm;
@@ -82,7 +86,8 @@ impl Handover {
 
         let are_all_warm = plan.0.iter().all(|link| self.new_owners.get(link).is_none_or(|it| it.is_warm));
         let (step, is_overdue) = if present.0.iter().any(|member| !plan.0.contains(member)) {
-            (plan, now >= *self.deadline.get_or_insert(now + DRAIN_TIMEOUT))
+            self.is_drain = true;
+            (plan, present.0.iter().any(|member| self.in_a_hurry.contains(member)))
         } else {
             let step = self.warm_part(present, (&plan.0, &plan.1));
             if (&step.0[..], &step.1) == present {
@@ -138,7 +143,7 @@ impl Handover {
     /// Notes that a generation starts with these shares, and returns whether they are those of a step.
     pub(crate) fn note_start(&mut self, (links, ownership): Shares, out: &mut Vec<Action>) -> bool {
         let is_step = self.step.take().is_some_and(|step| (&step.0[..], &step.1) == (links, ownership));
-        let was_drain = self.deadline.take().is_some();
+        let was_drain = std::mem::take(&mut self.is_drain);
         self.plan.take_if(|plan| was_drain || (&plan.0[..], &plan.1) == (links, ownership));
         self.possible_since.take_if(|_| is_step && !was_drain);
         let has_gained = |link, it: &NewOwner| {
@@ -166,11 +171,12 @@ impl Handover {
     /// Notes that no partition needs to move.
     pub(crate) fn finish(&mut self, out: &mut Vec<Action>) {
         self.dismiss(|_, it| !it.is_newcomer, out);
-        (self.plan, self.step, self.deadline, self.possible_since) = Default::default();
+        (self.plan, self.step, self.is_drain, self.possible_since) = Default::default();
     }
 
     pub(crate) fn lost(&mut self, link: LinkId) {
         self.new_owners.remove(&link);
+        self.in_a_hurry.remove(&link);
     }
 }
 

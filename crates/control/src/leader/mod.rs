@@ -9,6 +9,7 @@
 
 mod cadence;
 mod clocks;
+mod deadlines;
 mod gate;
 mod generation;
 mod handover;
@@ -35,6 +36,7 @@ use seamline_core::{Catalog, Commit, Error, Generation, LargestWorkers, Ownershi
 
 use crate::builds::Builds;
 use crate::catalog::commands;
+use crate::leader::deadlines::Deadlines;
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::Handover;
 use crate::leader::narrow_links::NarrowLinks;
@@ -101,6 +103,7 @@ pub struct Leader {
     silent: BTreeSet<String>,
     handover: Handover,
     placer: Placer,
+    deadlines: Deadlines,
     slowness: Slowness,
     narrow_links: NarrowLinks,
     slow_uploads: SlowUploads,
@@ -156,6 +159,7 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             silent: BTreeSet::new(),
             handover: Handover::default(),
+            deadlines: Deadlines::default(),
             slowness: Slowness::default(),
             narrow_links: NarrowLinks::default(),
             slow_uploads: SlowUploads::default(),
@@ -243,6 +247,7 @@ impl Leader {
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
         let late = late_members(self.live().and_then(LiveGeneration::awaited), now);
+        self.enforce_deadlines(now, &late, out);
         self.judge_slowness(now, out);
         self.roster.health.note_late(late, now);
         // No generation can start while the log has a commit to decide, and by then the worker may be well again.
@@ -394,6 +399,7 @@ impl Leader {
         self.refused.remove(&link);
         self.roster.remove(link, now);
         self.handover.lost(link);
+        self.deadlines.remove(link);
         self.slow_uploads.remove(link);
         self.starvation.remove(link);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
@@ -417,6 +423,7 @@ impl Leader {
             ToLeader::Spilled => self.epoch_excused_at = now,
             ToLeader::OverdueUpload(age, bytes) => {
                 let Phase::Running(live) = &self.phase else { return };
+                self.deadlines.note_overdue_upload(now, link);
                 out.extend(self.slow_uploads.upload_is_overdue(now, link, (age, bytes), &live.links));
             }
             ToLeader::Probed(Probe::Throughput(_), outcome) => self.slow_uploads.witnessed(link, outcome.ok(), now),
@@ -432,6 +439,7 @@ impl Leader {
                 node.draining = true;
                 self.roster.note_smallest();
             }
+            ToLeader::DrainNow => self.handover.hurry(link),
             ToLeader::Warmed(ticket, is_warm) => {
                 self.handover.warmed(link, ticket, is_warm);
                 self.change_members(now, &self.roster.candidates(), out);
@@ -462,8 +470,13 @@ impl Leader {
                     Progress::Paced(pace) => self.pace = pace,
                     Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
                     Progress::Uploaded(epoch, upload, store_wait) => {
+                        self.deadlines.note_upload(link, store_wait.row_bytes);
                         live.uploaded(now, worker, epoch, (upload, store_wait));
                         self.propose(now, out);
+                    }
+                    Progress::Blocked(blockage) => {
+                        self.slow_uploads.acquit(link);
+                        self.deadlines.note_blockage(now, link, blockage);
                     }
                     Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),

@@ -1,17 +1,18 @@
 //! Leaves out the workers that fail their [probes](super::health) or are [too slow](super::slowness), as far as the
-//! [gate](super::gate) allows. Their partitions move as in a failover, and come back by a handover.
+//! [gate](super::gate) allows, and those that miss their [deadlines](super::deadlines). Their partitions move as in a failover, and
+//! come back by a handover.
+//!
+//! > Objections keep a worker that makes commits late, and never one that has stopped them.
 
 use std::time::Duration;
 
+use super::deadlines::Step;
 use super::gate::{Charge, Verdict};
 use super::stall::late_members;
 use super::starvation::SEVERELY_STARVED;
 use super::{Leader, Phase};
+use crate::message::{Blockage, Probe};
 use crate::{Action, LinkId, PROMISED_STALENESS};
-
-/// For how long a worker may stop all commits before it goes although its second homes are cold. To wait for them gains nothing
-/// then: the others' epochs need less from the bucket than their prefetching does.
-const MAX_WAIT_FOR_CACHES: Duration = PROMISED_STALENESS;
 
 /// A member that is the cause of long commits.
 struct Finding {
@@ -34,11 +35,41 @@ impl Leader {
             } else {
                 let Verdict { worker, why, needs_probation, .. } = verdict;
                 self.roster.health.convict(worker, probe);
+                self.deadlines.remove(worker);
                 self.roster.quarantine(now, worker, Charge::FailedProbe { needs_probation }, why);
                 self.fail_over_from(worker);
             }
         }
         self.roster.release(now, &census);
+    }
+
+    /// Takes the next step if one of the `late` members has blocked a commit for too long.
+    pub(super) fn enforce_deadlines(&mut self, now: Duration, late: &[LinkId], out: &mut Vec<Action>) {
+        let Phase::Running(live) = &mut self.phase else { return };
+        let ails_most = !late.is_empty() && self.roster.health.ails_most(Probe::object(0));
+        match self.deadlines.enforce(now, late, live.links.len(), ails_most) {
+            None => {}
+            Some(Step::LeaveOut(worker, why)) => {
+                self.leave_out(now, worker, why);
+                self.fail_over_from(worker);
+            }
+            Some(Step::Restart(blockers)) => {
+                live.abandon();
+                let (worker, why) = &blockers[0];
+                let name = &self.roster.nodes[worker].introduction.name;
+                let failure = self.stall.failure.insert(format!("{name} blocked a commit: {why}"));
+                out.push(Action::Warn(format!("the generation is given up, as {failure}")));
+                blockers.iter().for_each(|(worker, _)| self.slow_uploads.acquit(*worker));
+            }
+        }
+    }
+
+    /// Quarantines a worker that passes its probes.
+    fn leave_out(&mut self, now: Duration, worker: LinkId, why: String) {
+        self.deadlines.remove(worker);
+        self.slow_uploads.remove(worker);
+        self.roster.quarantine(now, worker, Charge::Slowness, why);
+        self.handover.end();
     }
 
     /// Tells the operator why a worker that is suspected for the reason `why` stays.
@@ -78,13 +109,22 @@ impl Leader {
                 return Some(Finding { worker, why, is_certain: true, blocks });
             }
         }
-        let find = || {
-            (self.slow_uploads.find(now, &live.links, 1))
-                .or_else(|| self.narrow_links.find(&self.roster.processes(&live.links)))
-        };
+        let (late, is_overdue) = (late_members(live.awaited(), now), live.is_overdue(now));
         // One slow upload may be a straggler. A second shows a narrow path, whose backlog would only grow until a commit is overdue.
-        let find_early = || self.slow_uploads.find(now, &late_members(live.awaited(), now), 2);
-        let blocker = if live.is_overdue(now) { find() } else { live.can_end_unnoticed().then(find_early).flatten() };
+        let mut blocker = self.slow_uploads.find(now, &late, if is_overdue { 1 } else { 2 });
+        blocker.take_if(|_| !is_overdue && !live.can_end_unnoticed());
+        // While the store is in trouble, any worker's uploads may be slow by chance.
+        if let Some((worker, why)) = blocker.take_if(|(it, _)| self.deadlines.is_shared(now, *it, live.links.len())) {
+            let (age, row_bytes) = self.slow_uploads.last(worker);
+            self.deadlines.note_blockage(
+                now,
+                worker,
+                Blockage { age, row_bytes, kinds: u8::MAX, is_computing: false, why },
+            );
+        }
+        if blocker.is_none() && is_overdue {
+            blocker = self.narrow_links.find(&self.roster.processes(&live.links));
+        }
         let blocks = blocker.is_some();
         let (worker, why) = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))?;
         Some(Finding { worker, why, is_certain: false, blocks })
@@ -92,19 +132,22 @@ impl Leader {
 
     /// Applies the rule for slow workers.
     pub(super) fn judge_slowness(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let Some(can_end) = self.live().filter(|live| live.goes_on()).map(|live| live.can_end_unnoticed()) else {
-            return;
-        };
+        let Some(live) = self.live().filter(|live| live.goes_on() || live.is_overdue(now)) else { return };
+        let (can_end, goes_on) = (live.can_end_unnoticed(), live.goes_on());
+        let have_commits_stopped = live.is_overdue(now) && self.stall.length(now) >= PROMISED_STALENESS;
         let Some(Finding { worker, why, is_certain, blocks }) = self.find_slow(now) else { return };
         let name = self.roster.nodes[&worker].introduction.name.clone();
-        let has_stopped_commits = blocks && self.stall.length(now) >= MAX_WAIT_FOR_CACHES;
-        let objection = if !is_certain && self.slowness.must_wait(now, &name) {
+        let objection = if blocks && have_commits_stopped {
+            None
+        } else if !goes_on {
+            return;
+        } else if !is_certain && self.slowness.must_wait(now, &name) {
             Some("another worker has gone for slowness in the last five minutes, so look for a hot key")
         } else if !self.roster.census().can_spare(worker) {
             Some("a third of the workers are left out or suspect")
         } else if !can_end && !blocks {
             Some("a bulk load or a change of workers is under way")
-        } else if !(self.is_ready_to_lose(now, worker) || has_stopped_commits && self.has_recovered(now)) {
+        } else if !self.is_ready_to_lose(now, worker) {
             Some("the others aren't ready to take over")
         } else {
             None
@@ -113,9 +156,7 @@ impl Leader {
             return self.warn(now, worker, (&why, objection), out);
         }
         self.slowness.evict(now, &name);
-        self.slow_uploads.remove(worker);
-        self.roster.quarantine(now, worker, Charge::Slowness, why);
-        self.handover.end();
+        self.leave_out(now, worker, why);
         match &mut self.phase {
             // Views are late already, and with one more commit no statement fails.
             Phase::Running(live) if !blocks && !is_certain => live.close(),
@@ -123,14 +164,11 @@ impl Leader {
         }
     }
 
-    /// Whether a generation goes on, and has recovered from the last failover.
-    fn has_recovered(&self, now: Duration) -> bool {
-        self.live().is_some_and(|live| live.goes_on() && !live.recovery.is_of_a_failover(now))
-    }
-
     /// Whether the cluster has recovered from its last failover, and those who would gain a `member`'s partitions have them cached.
     fn is_ready_to_lose(&self, now: Duration, member: LinkId) -> bool {
-        let Some(live) = self.live().filter(|_| self.has_recovered(now)) else { return false };
+        let Some(live) = self.live().filter(|it| it.goes_on() && !it.recovery.is_of_a_failover(now)) else {
+            return false;
+        };
         let survivors = Vec::from_iter(live.links.iter().copied().filter(|link| *link != member));
         let before = &live.terms.ownership;
         let after = self.placer.fail_over((&live.terms.names(), before), &self.roster.names(&survivors));

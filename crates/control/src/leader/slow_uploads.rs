@@ -3,7 +3,7 @@
 //!
 //! > An upload counts against its worker only if two *witnesses* have meanwhile stored as many bytes in a third of the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::message::{FromLeader, Probe};
@@ -21,10 +21,12 @@ const WITNESSES: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct SlowUploads {
-    /// Each worker's uploads that witnesses have outrun: when those were asked, and the age that each has reached.
-    outrun: BTreeMap<LinkId, BTreeMap<Duration, Duration>>,
+    /// Each worker's uploads that witnesses have outrun: when those were asked, and the age and bytes that each has reached.
+    outrun: BTreeMap<LinkId, BTreeMap<Duration, (Duration, u64)>>,
     /// There is one at a time, as in an outage all workers' uploads are overdue.
     comparison: Option<Comparison>,
+    /// They are not asked again until all have failed.
+    failed_witnesses: BTreeSet<LinkId>,
 }
 
 /// Witnesses store as many bytes as a suspect has in flight.
@@ -46,6 +48,11 @@ impl SlowUploads {
         self.witnessed(worker, None, Duration::ZERO);
     }
 
+    /// Forgets a worker's slow uploads, as something other than its path holds them up.
+    pub(crate) fn acquit(&mut self, worker: LinkId) {
+        self.outrun.remove(&worker);
+    }
+
     /// Notes the age of a worker's overdue upload and its bytes in flight, and asks for any probes that this calls for.
     pub(crate) fn upload_is_overdue(
         &mut self,
@@ -59,16 +66,24 @@ impl SlowUploads {
             Some(it) if it.suspect == worker && now < it.asked_at + age => {
                 if it.slowest < UPLOADS_COUNT_FOR && age >= it.slowest.mul_f64(MARGIN * it.scale) {
                     let uploads = self.outrun.entry(worker).or_default();
-                    uploads.retain(|asked_at, age| now < *asked_at + *age + UPLOADS_COUNT_FOR);
-                    uploads.insert(it.asked_at, age);
+                    uploads.retain(|asked_at, (age, _)| now < *asked_at + *age + UPLOADS_COUNT_FOR);
+                    uploads.insert(it.asked_at, (age, bytes));
                 }
-                return Vec::new();
+                // Witnesses that have failed may have met an outage, or have the same fault. So others are asked in time.
+                if it.slowest < UPLOADS_COUNT_FOR || now < it.answered_at + SLOW_UPLOADS {
+                    return Vec::new();
+                }
             }
             // That suspect has yet to say whether its upload has outlasted the witnesses'.
             Some(it) if it.suspect != worker && now < it.answered_at + SLOW_UPLOADS => return Vec::new(),
             _ => {}
         }
-        let awaited = Vec::from_iter(members.iter().copied().filter(|it| *it != worker).take(WITNESSES));
+        let others = Vec::from_iter(members.iter().copied().filter(|it| *it != worker));
+        if others.iter().all(|other| self.failed_witnesses.contains(other)) {
+            self.failed_witnesses.clear();
+        }
+        let awaited = others.into_iter().filter(|other| !self.failed_witnesses.contains(other)).take(WITNESSES);
+        let awaited = Vec::from_iter(awaited);
         if awaited.is_empty() || !members.contains(&worker) {
             return Vec::new();
         }
@@ -89,17 +104,23 @@ impl SlowUploads {
     pub(crate) fn witnessed(&mut self, witness: LinkId, took: Option<Duration>, now: Duration) {
         if let Some(it) = self.comparison.as_mut().filter(|it| it.awaited.contains(&witness)) {
             it.awaited.retain(|other| *other != witness);
+            self.failed_witnesses.extend(took.is_none().then_some(witness));
             (it.answered_at, it.slowest) = (now, it.slowest.max(took.unwrap_or(UPLOADS_COUNT_FOR)));
         }
+    }
+
+    /// The age of a `worker`'s last upload that witnesses have outrun, and the bytes that it had in flight.
+    pub(crate) fn last(&self, worker: LinkId) -> (Duration, u64) {
+        self.outrun.get(&worker).and_then(|uploads| uploads.values().last().copied()).unwrap_or_default()
     }
 
     /// The one of the `members` whose uploads are slow, `min_count` of them at least, and why.
     pub(crate) fn find(&self, now: Duration, members: &[LinkId], min_count: usize) -> Option<(LinkId, String)> {
         let (worker, _) = self.outrun.iter().find(|(worker, uploads)| {
-            let recent = uploads.iter().filter(|(asked_at, age)| now < **asked_at + **age + UPLOADS_COUNT_FOR);
+            let recent = uploads.iter().filter(|(asked_at, (age, _))| now < **asked_at + *age + UPLOADS_COUNT_FOR);
             members.contains(worker)
                 && recent.clone().count() >= min_count
-                && recent.map(|(_, age)| *age).sum::<Duration>() >= SLOW_UPLOADS
+                && recent.map(|(_, (age, _))| *age).sum::<Duration>() >= SLOW_UPLOADS
         })?;
         Some((*worker, "its uploads to the store take far longer than the others' of the same size".into()))
     }

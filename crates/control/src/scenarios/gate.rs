@@ -122,10 +122,14 @@ fn a_slow_worker_stays_until_a_busy_cluster_has_recovered_from_its_last_failover
     for loss in losses {
         let mut story = of_six(0);
         loss(story.live(5, false, |_| 800)).live(2, true, |_| 800);
-        story.hang().transfer(&[("a", "c", 800, 2_000), ("a", "b", 800, 10)]);
-        assert!(!story.wait(9_000).left_out.contains("c"));
-        assert!(story.row("c").ends_with("the others aren't ready to take over"));
-        assert!(story.wait(3_000).left_out.contains("c"));
+        let mut is_out_after = |milliseconds| {
+            for _ in 0..milliseconds / 500 {
+                story.wait(500).say("a", ToLeader::Speed(1.0)).say("c", ToLeader::Speed(0.2));
+            }
+            (story.left_out.contains("c"), story.row("c").ends_with("the others aren't ready to take over"))
+        };
+        assert_eq!(is_out_after(2_500), (false, true));
+        assert!(is_out_after(3_000).0, "it has stopped commits");
     }
 }
 

@@ -290,7 +290,7 @@ fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
     let second = story.generation;
     assert_eq!(story.stall(WARMING).say("c", ToLeader::Drain).wait(9_900).generation, second);
     assert_eq!(story.warmed[1..], [("a", vec![2]), ("b", vec![3])]);
-    assert!(story.wait(300).generation > second);
+    assert!(story.say("c", ToLeader::DrainNow).wait(300).generation > second);
 }
 
 #[test]
@@ -317,8 +317,8 @@ fn a_drain_warms_the_second_homes_and_goes_to_them_by_its_deadline() {
 
     let mut never_warm = Story::running(true);
     never_warm.connect("c").wait(1_000).connect("d").wait(1_000).skip().stall(WARMING).say("b", ToLeader::Drain);
-    assert_eq!(starts(never_warm.wait(9_000)), "");
-    assert_eq!(starts(never_warm.wait(1_250)), owners);
+    assert_eq!(starts(never_warm.wait(14_000)), "");
+    assert_eq!(starts(never_warm.say("b", ToLeader::DrainNow).wait(250)), owners);
 }
 
 #[test]

@@ -73,7 +73,6 @@ struct Story {
     /// Those of the last barrier.
     starts_steps: bool,
     stops_new_views: bool,
-    holds_second_homes: bool,
     scanners: usize,
     /// The epochs that were data epochs.
     data_epochs: Vec<u64>,
@@ -118,7 +117,6 @@ impl Story {
             warming: BTreeMap::new(),
             starts_steps: true,
             stops_new_views: false,
-            holds_second_homes: false,
             scanners: 0,
             data_epochs: Vec::new(),
             reassured_at: Duration::ZERO,
@@ -418,7 +416,6 @@ impl Story {
         self.trace.push(line);
         self.data_epochs.extend(barrier.data_epoch.then_some(barrier.epoch.0));
         (self.starts_steps, self.stops_new_views) = (barrier.allowance.starts_steps, barrier.allowance.stops_new_views);
-        self.holds_second_homes = barrier.allowance.holds_second_homes;
         self.scanners = barrier.allowance.scanners.len();
 
         let mut news = Vec::new();

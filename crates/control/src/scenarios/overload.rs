@@ -156,24 +156,6 @@ fn epochs_that_mostly_wait_leave_more_room_than_those_that_compute() {
     }
 }
 
-#[test]
-fn cold_second_homes_are_filled_once_a_busy_cluster_has_caught_up_with_a_failover() {
-    let mut story = ten();
-    story.lose("b").resume();
-    assert!(story.live(6, true, |_| 1400).holds_second_homes);
-    assert!(!story.live(5, false, |_| 700).holds_second_homes);
-}
-
-#[test]
-fn or_after_fifteen_seconds_if_it_stays_full_or_late() {
-    for milliseconds in [1400, 6000] {
-        let mut story = ten();
-        story.lose("b").resume();
-        assert!(story.live(6, true, |_| milliseconds).holds_second_homes);
-        assert!(!story.live(20, true, |_| milliseconds).holds_second_homes);
-    }
-}
-
 thread_local! {
     /// The processor time of all views.
     static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };

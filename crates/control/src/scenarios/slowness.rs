@@ -120,8 +120,11 @@ fn a_worker_that_is_late_because_its_requests_fail_is_left_to_the_probes() {
 fn waits_for_the_store_count_only_as_far_as_a_workers_latency_is_its_own() {
     let is_left_out = |latency| {
         let mut story = Story::running(true);
-        let wait =
-            |time, latency| StoreWait { time: Duration::from_millis(time), latency: Duration::from_millis(latency) };
+        let wait = |time, latency| StoreWait {
+            time: Duration::from_millis(time),
+            latency: Duration::from_millis(latency),
+            row_bytes: 0,
+        };
         story.store_waits = [("a", wait(1_300, 400)), ("b", wait(6_000, latency))].into();
         story.lag("b", 4, 6_000).resume().wait(100).who_is_out() == "b"
     };

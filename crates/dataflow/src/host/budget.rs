@@ -14,8 +14,8 @@
 //!   [`BULK_TIME`], and all others [`ORDINARY_TIME`]; the former as little as half of that, once it has passed by the wall clock
 //!   since the epoch's puts began. The others are not stopped for a slow machine: they would have to catch up on the same one, and
 //!   their tables would be backpressured meanwhile. But once their time has passed by the wall clock, those that have *turned costly*
-//!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in. That says nothing
-//!   in a generation's first epochs, when a worker's new partitions are in no cache.
+//!   are: their changes take over twice as long as in their last whole epoch, by which the quotas let them in.
+//! * **Cold caches.** First reads of partitions that have moved are charged to no view, and the wall clock stands still for their [`ColdTime`].
 //! * **Slow machines.** A machine that slows down makes the changes of all views dearer, and that is no view's fault. So the time that
 //!   changes earn, and [`ORDINARY_TIME`], grow with the [slowdown](Accounts::slowdown) that the least affected views show. Once that has
 //!   become usual, it shows only in that all views take long. So the usual time of one that is [like the rest](Accounts::typical_time) is
@@ -38,6 +38,7 @@ use seamline_core::{Overrun, RelationId, Result, SqlState, Trial};
 use seamline_store::Pool;
 use tokio::time::Instant;
 
+use crate::host::cold_time::ColdTime;
 use crate::host::holdings::Holdings;
 use crate::host::meter::{Cost, Meter};
 use crate::host::panics::contain;
@@ -97,8 +98,7 @@ pub(crate) struct Workload {
     /// How long the puts have held the epoch already.
     pub puts_took: Duration,
     pub trial: Trial,
-    /// Whether it is one of its generation's first data epochs.
-    pub is_cold: bool,
+    pub cold_time: Option<Arc<ColdTime>>,
 }
 
 #[derive(Default)]
@@ -345,19 +345,19 @@ impl EpochBudget {
         }
         self.overdue_at.filter(|&at| now >= at)?;
 
-        let (allowance, slice) = match *elapsed > 2 * self.timeout {
+        let cold_time = self.workload.cold_time.as_ref().map_or(Duration::ZERO, |time| time.read());
+        let (allowance, slice) = match *elapsed > 2 * self.timeout + cold_time {
             true => (self.timeout / 8, account.slice.min(self.timeout / 8)),
             false => (self.timeout / 2, account.slice),
         };
         let max_total = self.timeout.mul_f64(if is_bulk { BULK_TIME } else { ORDINARY_TIME });
         let taken = task_time.max(*total / self.threads);
-        let is_late = *elapsed + self.workload.puts_took > max_total;
+        let is_late = *elapsed + self.workload.puts_took > max_total + cold_time;
         let is_at_fault = if is_bulk { taken > max_total / 2 } else { self.has_turned_costly(account, stretch) };
         // A machine that has been slow for a while shows no slowdown, but its views take their usual time.
         let is_as_usual = !is_bulk && !is_at_fault && account.growth().is_some_and(|growth| growth <= MAX_SLOWDOWN);
         let stretch = if is_as_usual { 1.0 + leeway_for(MAX_SLOWDOWN) } else { stretch };
-        let is_spent =
-            taken > max_total.mul_f64(stretch) || is_late && is_at_fault && (is_bulk || !self.workload.is_cold);
+        let is_spent = taken > max_total.mul_f64(stretch) || is_late && is_at_fault;
         if account.excess > allowance.saturating_sub(of_others / (2 * self.threads)).max(slice) {
             Some(Overrun::Time)
         } else {
@@ -533,9 +533,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_late_epoch_stops_no_view_for_what_a_cold_cache_costs_it() {
-        for (is_cold, outcome) in [(false, Some(Overrun::BulkChange)), (true, None)] {
+        for (of_a_peer, outcome) in [(Duration::ZERO, Some(Overrun::BulkChange)), (SECOND, None)] {
             let (rows, mut budget) = (500_000, budget(900, 500_000));
-            (budget.workload.is_cold, budget.workload.puts_took) = (is_cold, 2 * SECOND);
+            let bucket = seamline_store::Bucket::new(Arc::new(object_store::memory::InMemory::new()));
+            let cold_time = ColdTime::new(seamline_store::Store::new(bucket, None).unwrap());
+            cold_time.hear(of_a_peer);
+            (budget.workload.cold_time, budget.workload.puts_took) = (Some(cold_time.into()), 2 * SECOND);
             budget.spending.set_usual(RelationId(0), rows, SECOND * 12 / 10);
             assert_eq!(run(&budget, 0, rows, SECOND * 12 / 10, 1).await, None);
             budget.spending.set_usual(RelationId(1), rows, SECOND / 500);

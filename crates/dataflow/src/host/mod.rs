@@ -1,6 +1,7 @@
 //! What a worker process lends to the dataflow.
 
 pub mod budget;
+pub(crate) mod cold_time;
 pub mod holdings;
 pub mod meter;
 pub mod pages;

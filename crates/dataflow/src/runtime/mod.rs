@@ -54,9 +54,10 @@ use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{Delivery, Exchange};
+use crate::exchange::{Delivery, Exchange, SharingColdTime};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
+use crate::host::cold_time::ColdTime;
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::runtime::background::{Background, give_back, lend};
@@ -128,6 +129,7 @@ pub struct Dataflow {
     has_delivered_layers: bool,
     /// See [`EpochReport::joining_time`].
     joining_time: Duration,
+    cold_time: Arc<ColdTime>,
     recent_changes: RecentChanges,
     /// The views that [`Self::idle`] has returned since the last barrier.
     announced: BTreeSet<RelationId>,
@@ -146,6 +148,8 @@ impl Dataflow {
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
+        let cold_time = Arc::new(ColdTime::new(host.store.clone()));
+        let peers = Arc::new(SharingColdTime(peers, cold_time.clone()));
         let exchange = Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
         let state =
             State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background);
@@ -173,6 +177,7 @@ impl Dataflow {
             failed: None,
             has_delivered_layers: false,
             joining_time: Duration::ZERO,
+            cold_time,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             recent_changes: RecentChanges::default(),
@@ -200,6 +205,7 @@ impl Dataflow {
         self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
+        self.cold_time.begin_epoch();
         self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;
@@ -222,7 +228,8 @@ impl Dataflow {
         let writes_took = began.elapsed();
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
-        let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
+        let cold_time = self.cold_time.read();
+        let timed = Timed { demands: &demands, puts_took, flows_took, cold_time, view_times, stopped: &stopped };
         let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 4 || !barrier.allowance.trial.views.is_empty();
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
@@ -413,7 +420,7 @@ impl Dataflow {
             bulk_readers: self.pacing.bulk_readers(demands),
             puts_took,
             trial: barrier.allowance.trial.clone(),
-            is_cold: !self.recent_changes.is_complete(),
+            cold_time: Some(self.cold_time.clone()),
         };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         budget.reserve(self.pacing.usual_flows_time);

@@ -14,6 +14,9 @@ use crate::runtime::round::Stopped;
 use crate::runtime::view::View;
 use crate::{Host, Spending};
 
+/// An epoch is *cold* if its [cold time](crate::host::cold_time) is over one part in this many. It then shows no costs.
+const COLD_PART: u32 = 8;
+
 pub(super) struct Pacing {
     pub quotas: Quotas,
     /// How long the flows of the last data epoch took, but for those that were stopped.
@@ -33,6 +36,7 @@ pub(super) struct Timed<'a> {
     pub demands: &'a [Demand],
     pub puts_took: Duration,
     pub flows_took: Duration,
+    pub cold_time: Duration,
     /// The processor time of each view here.
     pub view_times: BTreeMap<RelationId, Duration>,
     pub stopped: &'a Stopped,
@@ -95,7 +99,9 @@ impl Pacing {
 
     /// Learns from the epoch that has just run, and has left the `views` so.
     pub fn observe(&mut self, barrier: &Barrier, epoch: Timed, views: &BTreeMap<RelationId, View>) {
-        if barrier.data_epoch {
+        let took = epoch.puts_took + epoch.flows_took;
+        let is_cold = epoch.cold_time * COLD_PART > took;
+        if barrier.data_epoch && !is_cold {
             let whole = epoch.wall_times().filter(|(view, _)| !epoch.stopped.contains_key(view));
             self.usual_flows_time = whole.map(|(_, time)| time).sum();
         }
@@ -112,14 +118,14 @@ impl Pacing {
             awaited.extend(sources(id).filter(|table| !self.in_shared_slots.contains(table)));
         }
 
-        for (table, &sample) in &samples {
+        for (table, &sample) in samples.iter().filter(|(table, _)| !is_cold || cut_short.contains(table)) {
             self.quotas.observe(*table, sample, absent.get(table).copied().unwrap_or(0), cut_short.contains(table));
         }
         if !epoch.stopped.is_empty() {
             self.quotas.forget_samples();
         }
         if barrier.data_epoch || !epoch.demands.is_empty() {
-            self.quotas.share_out(epoch.demands, epoch.puts_took + epoch.flows_took);
+            self.quotas.share_out(epoch.demands, took.saturating_sub(epoch.cold_time));
         }
         // Readers that trail already, as after a recovery, are not stopped again.
         for table in self.quotas.bulk_changes(epoch.demands).union(&cut_short).filter(|table| awaited.contains(table)) {

@@ -59,7 +59,7 @@ impl RecentChanges {
     }
 
     /// Whether the generation has had data epochs for a whole [`PERIOD`].
-    pub fn is_complete(&self) -> bool {
+    fn is_complete(&self) -> bool {
         self.span.is_some_and(|(first, last)| last >= first + PERIOD)
     }
 

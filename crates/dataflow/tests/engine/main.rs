@@ -7,6 +7,7 @@ mod costs;
 mod fusion;
 mod hot_keys;
 mod long_keys;
+mod moves;
 mod operators;
 mod sharing;
 mod truncation;

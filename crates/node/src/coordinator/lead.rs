@@ -244,7 +244,7 @@ impl Coordinator {
     async fn copy_to_store(&self, last: &Entry, entry: &Entry, is_takeover: bool) -> bool {
         let attempt = async || -> Result<bool> {
             if !is_takeover {
-                self.mirror.copy(entry).await?;
+                self.mirror.copy_under_any_name(entry).await?;
                 return Ok(self.may_follow(last, &[], false).await);
             }
             self.mirror.announce_takeover(entry).await?;

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,6 +28,7 @@ use super::producers::Producers;
 use super::reporter::Reporter;
 use super::speed::Speedometer;
 use super::store_waits::StoreWaits;
+use super::watchdog::Watchdog;
 use super::{Calls, Shared};
 use crate::network::{Link, Purpose, Sender};
 use crate::{Environment, Hooks};
@@ -59,8 +59,7 @@ pub(super) struct WorkerAssignment {
     pub(super) defined: watch::Sender<Epoch>,
     /// For each table, the last barrier that has altered its columns.
     pub(super) columns_altered: Mutex<BTreeMap<RelationId, Epoch>>,
-    /// The last barrier's [`seamline_core::Allowance::holds_second_homes`].
-    pub(super) holds_second_homes: AtomicBool,
+    pub(super) watchdog: Watchdog,
     pub(super) ended: CancellationToken,
 }
 
@@ -75,7 +74,7 @@ impl WorkerAssignment {
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
             columns_altered: Mutex::default(),
-            holds_second_homes: AtomicBool::new(false),
+            watchdog: Watchdog::default(),
             terms,
             me,
             leader,
@@ -115,6 +114,7 @@ impl WorkerAssignment {
                 _ => {}
             }
         }
+        self.watchdog.barrier_came();
         let _ = self.barriers.send(barrier);
     }
 
@@ -197,7 +197,6 @@ impl WorkerAssignment {
             };
             let _span = self.speedometer.span();
             last = barrier.epoch;
-            self.holds_second_homes.store(barrier.allowance.holds_second_homes, Relaxed);
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
@@ -247,6 +246,7 @@ impl WorkerAssignment {
             if self.me == 0 && barrier.data_epoch {
                 self.leader.report(Progress::Paced(dataflow.pace()));
             }
+            self.watchdog.epoch_ended();
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
                 let (leader, store_waits) = (self.leader.clone(), store_waits.clone());

@@ -218,7 +218,7 @@ impl Mesh {
 impl Peers for Mesh {
     async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
         let began = Instant::now();
-        let frames = self.route(frames).await;
+        let frames = self.dialer.assignment.watchdog.beat_during(self.route(frames)).await;
         *self.time.lock() += began.elapsed();
         frames
     }

@@ -22,7 +22,7 @@ use crate::SUCCESSION_POLL;
 use crate::network::{Link, Sender, unavailable};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
-const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+const UPKEEP_EVERY: Duration = super::watchdog::READ_EVERY;
 /// With the wait before the first look at the log, this is as long as a standby waits.
 const QUIET: Duration = Duration::from_millis(2500);
 
@@ -158,13 +158,17 @@ impl Shared {
 
         let mut upkeep = interval(UPKEEP_EVERY);
         upkeep.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut has_asked_to_drain = false;
+        let (mut has_asked_to_drain, mut has_hurried) = (false, false);
         loop {
             tokio::select! {
                 biased;
                 () = self.draining.cancelled(), if !has_asked_to_drain => {
                     line.sender.post(&ToLeader::Drain);
                     has_asked_to_drain = true;
+                }
+                () = self.hurrying.cancelled(), if !has_hurried => {
+                    line.sender.post(&ToLeader::DrainNow);
+                    has_hurried = true;
                 }
                 due = upkeep.tick() => {
                     *self.snapshots.awake_until.lock() = Some(due + 2 * UPKEEP_EVERY);
@@ -228,7 +232,7 @@ impl Shared {
                 {
                     observer(assignment.terms.generation, &partitions);
                 }
-                self.second_home.send_replace(partitions);
+                self.second_home.send_if_modified(|named| std::mem::replace(named, partitions.clone()) != partitions);
             }
             FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),

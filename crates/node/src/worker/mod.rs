@@ -35,6 +35,7 @@ mod source_writer;
 mod speed;
 mod status;
 mod store_waits;
+mod watchdog;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -75,6 +76,8 @@ use snapshots::Snapshots;
 const TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
+/// How long a drain waits for the new owners' caches, and how long in all.
+const MAX_DRAIN_WARMING: Duration = Duration::from_secs(15);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT_WITHOUT_LEADER: Duration = Duration::from_secs(3);
 
@@ -115,6 +118,8 @@ struct Shared {
     second_home: watch::Sender<Vec<Partition>>,
     is_second_home_cold: AtomicBool,
     draining: CancellationToken,
+    /// Cancelled once its drain can wait no longer.
+    hurrying: CancellationToken,
     released: CancellationToken,
     /// See [`Worker::failure`].
     failure: watch::Sender<Option<Error>>,
@@ -162,6 +167,7 @@ impl Worker {
             second_home: watch::Sender::default(),
             is_second_home_cold: AtomicBool::new(false),
             draining: CancellationToken::new(),
+            hurrying: CancellationToken::new(),
             released: CancellationToken::new(),
             failure: watch::Sender::new(None),
         });
@@ -200,9 +206,18 @@ impl Worker {
                 let _ = leader.wait_for(Option::is_none).await;
             }
         };
-        if !matches!(timeout(DRAIN_TIMEOUT, self.0.released.run_until_cancelled(leaderless)).await, Ok(None)) {
-            tracing::warn!("leaving without having handed over");
+        let deadline = async {
+            sleep(MAX_DRAIN_WARMING).await;
+            self.0.hurrying.cancel();
+            sleep(DRAIN_TIMEOUT - MAX_DRAIN_WARMING).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.0.released.cancelled() => return,
+            () = leaderless => {}
+            () = deadline => {}
         }
+        tracing::warn!("leaving without having handed over");
     }
 }
 

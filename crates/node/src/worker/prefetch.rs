@@ -4,8 +4,9 @@
 //! It follows those that a join or a drain is about to bring, and those of which it is the second home. No answer
 //! rests on either, only freshness.
 //!
-//! Most of a fetch's cost lies in the kernel, where no executor can put the epochs first. So while a busy cluster moves partitions, the leader
-//! has cold second homes wait.
+//! > A generation never makes a warm partition cold.
+//!
+//! Following belongs to the process, and goes on through recoveries and handovers. Only the congestion window paces it.
 //!
 //! Over a slow path to the bucket, the commits may bring more than a worker can fetch. A handover would then never end, so it
 //! turns to the partitions' owners, whose caches have all that they have lately written. So does all its following from then on,
@@ -29,13 +30,9 @@ use crate::network::Sender;
 
 /// The least time from one fetch of followed partitions to the next.
 const PAUSE: Duration = Duration::from_secs(1);
-/// The pause before a second home is followed in a new generation, whose first epochs have more need of the bucket.
-const FIRST_PAUSE: Duration = Duration::from_secs(5);
 /// The most bytes that a second home fetches of one commit. One that is far behind would otherwise spend minutes on runs that
-/// merges have replaced, and keep those from the collector.
-const MAX_FOLLOWED_BYTES: u64 = 512 << 20;
-/// The same for each thread, until it is warm. A larger fetch would make an epoch late before the leader could hold the next one back.
-const MAX_FOLLOWED_BYTES_PER_THREAD: u64 = 128 << 20;
+/// merges have replaced, while its warm partitions went cold.
+const MAX_FOLLOWED_BYTES: u64 = COLD_BYTES;
 /// A cache that lacks more bytes is cold: a move of its partitions would wait for the bucket for seconds.
 const COLD_BYTES: u64 = 128 << 20;
 /// A fetch that takes no longer has kept up with the commits.
@@ -70,8 +67,7 @@ impl Shared {
     }
 
     async fn warm(self: Arc<Self>, leader: Sender, ticket: Ticket, partitions: Vec<Partition>) {
-        let (store, is_newcomer) = (self.host.store.in_background(), self.assignment().is_err());
-        let mut prefetcher = if is_newcomer { Prefetcher::largest_first(store) } else { Prefetcher::new(store) };
+        let mut prefetcher = Prefetcher::new(self.host.store.in_background());
         let (mut gauge, began) = (Gauge::default(), Instant::now());
         loop {
             let is_warm = match self.prefetch(&mut prefetcher, &partitions, gauge.next_bytes).await {
@@ -95,8 +91,8 @@ impl Shared {
                     false
                 }
             };
-            // A newcomer has nothing else to do, and would otherwise read all this within its first epoch.
-            if is_warm && self.assignment().is_err() {
+            // It would otherwise read all this within its first epoch.
+            if is_warm {
                 prefetcher.preload(QUICK).await;
             }
             leader.post(&ToLeader::Warmed(ticket, is_warm));
@@ -148,40 +144,23 @@ impl Shared {
     }
 
     async fn follow_partitions(&self, prefetcher: &mut Prefetcher, partitions: &[Partition]) -> Infallible {
-        // That keeps what it has of them already, from before a restart or from having owned them. Commits would sweep it out.
-        let _ = self.fetch_second_home(prefetcher, partitions, 0).await;
-        sleep(FIRST_PAUSE).await;
-        let mut has_been_warm = false;
+        // The first round only finds out what it lacks, which the leader is to know before any long fetch has ended.
+        let mut max_bytes = 0;
         loop {
             let began = Instant::now();
-            let max_bytes = match () {
-                () if has_been_warm => MAX_FOLLOWED_BYTES,
-                () if self.assignment().is_ok_and(|it| it.holds_second_homes.load(Ordering::Relaxed)) => 0,
-                () => MAX_FOLLOWED_BYTES.min(MAX_FOLLOWED_BYTES_PER_THREAD * self.host.threads as u64),
-            };
-            match self.fetch_second_home(prefetcher, partitions, max_bytes).await {
+            match self.prefetch(prefetcher, partitions, std::mem::replace(&mut max_bytes, MAX_FOLLOWED_BYTES)).await {
                 Ok((commit, Fetched { cold_bytes: bytes, left_bytes, .. })) => {
                     tracing::debug!(bytes, left_bytes, took = ?began.elapsed(), "followed {} partitions", partitions.len());
-                    if left_bytes == 0 {
-                        has_been_warm = true;
-                        let _ = timeout(2 * PAUSE, self.snapshots.commit_after(commit)).await;
+                    self.is_second_home_cold.store(left_bytes > COLD_BYTES, Ordering::Relaxed);
+                    if left_bytes > 0 {
+                        continue;
                     }
+                    let _ = timeout(2 * PAUSE, self.snapshots.commit_after(commit)).await;
                 }
                 Err(error) => tracing::debug!("followed partitions fall behind: {error}"),
             }
             sleep_until(began + PAUSE).await;
         }
-    }
-
-    async fn fetch_second_home(
-        &self,
-        prefetcher: &mut Prefetcher,
-        partitions: &[Partition],
-        max_bytes: u64,
-    ) -> Result<(Epoch, Fetched)> {
-        let (commit, fetched) = self.prefetch(prefetcher, partitions, max_bytes).await?;
-        self.is_second_home_cold.store(fetched.left_bytes > COLD_BYTES, Ordering::Relaxed);
-        Ok((commit, fetched))
     }
 
     /// Fetches `partitions` as of the latest commit, whose epoch it returns.

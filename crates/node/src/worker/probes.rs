@@ -5,9 +5,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use seamline_control::message::{Probe, Suspicion, ToLeader};
-use seamline_core::{Error, ObjectName};
-use seamline_store::{FailedRead, Symptom};
+use seamline_control::message::{Blockage, Probe, Progress, Suspicion, ToLeader};
+use seamline_core::Error;
+use seamline_store::{FailedRead, StuckUpload, Symptom};
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
@@ -42,6 +42,13 @@ impl Shared {
         if store.take_has_spilled() {
             leader.post(&ToLeader::Spilled);
         }
+        if let Ok(assignment) = self.assignment() {
+            let of_upload = store.bucket().stuck_upload().map(|StuckUpload { since, row_bytes, kinds, why }| {
+                Blockage { age: since.elapsed(), row_bytes, kinds, is_computing: false, why }
+            });
+            let blockage = assignment.watchdog.read(&self.host, self.environment.process_time).or(of_upload);
+            blockage.into_iter().for_each(|blockage| assignment.leader.report(Progress::Blocked(blockage)));
+        }
         let speed = self.speedometer.read(self.left_out.borrow().is_some());
         speed.into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));
         let received = self.environment.transfers.take();
@@ -57,9 +64,7 @@ impl Shared {
         let outcome = match probe {
             Probe::Ping => store.bucket().ping(timeout).await,
             Probe::Object(bytes) | Probe::Throughput(bytes) => {
-                // An object never changes, so each size has a name of its own.
-                let object = ObjectName::of_probe(self.me.addresses.peer.incarnation.0 ^ bytes as u64);
-                store.bucket().round_trip(object, bytes, timeout).await
+                store.bucket().round_trip(self.me.addresses.peer.incarnation, bytes, timeout).await
             }
             Probe::Read(object, (start, end)) => store.bucket().probe_read(object, start..end, timeout).await,
             Probe::Log => self.environment.log.probe(timeout).await,

@@ -20,6 +20,7 @@ impl StoreWaits {
         let now = self.bucket.request_times();
         let then = std::mem::replace(&mut *self.taken.lock(), now);
         let count = (now.count - then.count).max(1);
-        StoreWait { time: now.waited - then.waited, latency: (now.summed - then.summed).div_f64(count as f64) }
+        let latency = (now.summed - then.summed).div_f64(count as f64);
+        StoreWait { time: now.waited - then.waited, latency, row_bytes: now.row_bytes - then.row_bytes }
     }
 }

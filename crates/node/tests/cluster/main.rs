@@ -1,5 +1,6 @@
 //! What clients see of a cluster while its nodes come and go. Time is tokio's, and passes only when all are idle.
 
+mod deadlines;
 mod delays;
 mod freshness;
 mod load;

@@ -159,6 +159,11 @@ impl Rig {
         (rig, a, b)
     }
 
+    /// The same, for nodes that reach the objects through another `bucket`.
+    pub fn through(&self, bucket: Bucket) -> Self {
+        Self { switch: self.switch.clone(), log: self.log.clone(), bucket, link: self.link }
+    }
+
     /// Starts those three nodes on whatever the log and the bucket hold.
     pub fn start_nodes(&self) -> (Worker, Worker) {
         let leader = self.coordinator("leader");

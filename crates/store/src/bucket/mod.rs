@@ -12,6 +12,7 @@
 //! rows of built-in tables. Each of these *vital* objects has a *metadata replica*, a second copy in another folder,
 //! which is read if it is damaged, and then repairs it.
 
+mod attempts;
 mod credentials;
 mod damage;
 mod delete;
@@ -24,7 +25,9 @@ mod pacing;
 mod probe;
 mod reserve;
 mod s3;
+mod samples;
 mod served;
+mod stuck;
 mod throttle;
 mod timing;
 
@@ -62,9 +65,11 @@ pub use self::probe::FailedRead;
 use self::s3::S3;
 pub use self::served::{Note, forget_store};
 use self::served::{Served, term_label};
+use self::stuck::Comparison;
+pub use self::stuck::StuckUpload;
 use self::throttle::Throttles;
 pub use self::timing::RequestTimes;
-use self::timing::Timing;
+pub(crate) use self::timing::Timing;
 use crate::budget::ByteBudget;
 use crate::format::{self, Document, tagged};
 use crate::watch::Watch;
@@ -76,9 +81,6 @@ const OBJECTS: &str = "objects";
 const METADATA_REPLICAS: &str = "spares";
 /// A path outside those folders, at which there is nothing of use.
 const PROBE: &str = "probe";
-/// Over how many such paths the nodes of a bucket spread their probes. A store may serve the requests for one key in turn, and
-/// those of 120 workers then never end. A path for each process would leave an object behind at each restart.
-const PROBE_PATHS: u64 = 256;
 /// A folder of labels, which are empty files: one named by the cluster's id and, on a disk, one for each leader's term.
 const CLUSTER: &str = "cluster";
 /// The folder and the name of an empty file. See [`Bucket::initialize`].
@@ -109,8 +111,8 @@ pub struct Bucket {
     unpooled: Option<Arc<dyn ObjectStore>>,
     /// If that is where it is.
     s3: Option<Arc<S3>>,
-    /// Where it makes its probes. See [`PROBE_PATHS`].
-    probe_path: Arc<Path>,
+    /// Counts its probes, from a number that differs between processes. See [`Self::probe_path`].
+    probe_count: Arc<AtomicU64>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
     /// The last read of an object that was throttled or broken off, and when.
     last_failed_read: Arc<Mutex<Option<(Instant, FailedRead)>>>,
@@ -119,6 +121,7 @@ pub struct Bucket {
     urgent_uploads: Arc<Watch>,
     /// When one of those last succeeded after it was overdue.
     slow_upload_ended_at: Arc<Mutex<Option<Instant>>>,
+    comparison: Arc<Comparison>,
     timing: Arc<Timing>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
@@ -165,12 +168,13 @@ impl Bucket {
             unpooled: None,
             s3: None,
             objects,
-            probe_path: Arc::new(PROBE.into()),
+            probe_count: Arc::default(),
             last_failure: Arc::default(),
             last_failed_read: Arc::default(),
             watch: Arc::default(),
             urgent_uploads: Arc::default(),
             slow_upload_ended_at: Arc::default(),
+            comparison: Arc::default(),
             timing: Arc::default(),
             cluster: Arc::default(),
             term: Arc::default(),
@@ -216,9 +220,8 @@ impl Bucket {
             let s3 = Some(Arc::new(S3::new(s3, prefix, pooled.clone(), unpooled.clone()).map_err(unavailable)?));
             let [pooled, unpooled] = [pooled, unpooled].map(|client| Arc::new(PrefixStore::new(client, prefix)));
             let location = url.trim_end_matches('/').into();
-            let probe_path =
-                Arc::new(format!("probes/{}/{PROBE}", RandomState::new().hash_one(url) % PROBE_PATHS).into());
-            return Ok(Self { location, endpoint, throttles, probe_path, s3, ..Self::over_network(pooled, unpooled) });
+            let probe_count = Arc::new(RandomState::new().hash_one(url).into());
+            return Ok(Self { location, endpoint, throttles, probe_count, s3, ..Self::over_network(pooled, unpooled) });
         }
         let unknown = || SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix"));
         let folder = folder_at(url).ok_or_else(unknown)?;
@@ -409,11 +412,16 @@ impl Bucket {
         self.folder.is_none() || self.slowed.is_some()
     }
 
-    /// Stores one value as a vital object of its own.
+    /// Stores one value as a vital object of its own. That may get an [alternative](ObjectName::alternative) name.
     pub async fn put_document(&self, object: ObjectName, document: &impl Serialize) -> Result<Extent> {
         let mut bytes = Vec::new();
         let extent = Self::append_document(object, &mut bytes, document);
-        self.put_vital(object, bytes.into()).await.map(|()| extent)
+        let bytes = &Bytes::from(bytes);
+        let put = |number| async move {
+            let object = object.alternative(number);
+            self.put_vital(object, bytes.clone()).await.map(|()| Extent { object, ..extent })
+        };
+        self.put_under_any_name(extent.len, put).boxed().await
     }
 
     /// Appends a value to the `bytes` that are to be stored as `object`, and says where it will lie.
@@ -574,12 +582,23 @@ impl Bucket {
         self.has_file(OBJECTS, &object.to_string()).await
     }
 
+    /// Whether a file is there. If the store doesn't say so for that one name, a listing does.
     pub(crate) async fn has_file(&self, folder: &str, name: &str) -> Result<bool> {
         let path = Path::from_iter([folder, name]);
-        match self.while_mounted(self.head(&path)).await {
+        let listed = async {
+            self.until_worth_another_name(0, Instant::now()).await;
+            self.is_listed(&path).await
+        };
+        let found = tokio::select! {
+            biased;
+            found = self.while_mounted(self.head(&path)) => found,
+            Some(is_listed) = listed.boxed(), if self.s3.is_some() => return Ok(is_listed),
+        };
+        match found {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(unavailable(error)),
+            Err(error) if Failure::of(&error) == Failure::Outage => Err(unavailable(error)),
+            Err(error) => self.is_listed(&path).boxed().await.ok_or_else(|| unavailable(error)),
         }
     }
 

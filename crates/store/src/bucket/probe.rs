@@ -1,23 +1,28 @@
 //! Requests that only show whether this node can use the store. Each is given so much time, and is not hedged.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use seamline_core::{Error, ObjectName, Result};
+use seamline_core::{Error, Incarnation, ObjectName, Result};
 use tokio::time::Instant;
 
 use super::failure::Failure;
 use super::hedge::SMALL_BYTES;
-use super::{Bucket, OBJECTS, unavailable};
+use super::{Bucket, OBJECTS, PROBE, unavailable};
 use crate::watch::{OVERDUE, Symptom, any_attempt};
 
 /// The most of a failed read that is repeated as a probe.
 const MAX_READ_BYTES: u64 = 4 << 20;
+
+/// Over how many paths the nodes of a bucket spread their probes. A store may serve the requests for one key in turn, and those of
+/// 120 workers then never end. A new path for each probe would leave an object behind.
+const PROBE_PATHS: u64 = 256;
 
 /// A read that has been throttled or broken off.
 #[derive(Clone, Debug)]
@@ -65,24 +70,41 @@ impl Bucket {
 
     /// Fails unless the store answers the cheapest of requests within `timeout`.
     pub async fn ping(&self, timeout: Duration) -> Result<()> {
-        let head =
-            |attempt| self.while_mounted(self.client_for(attempt).head(&self.probe_path)).map_ok(drop).map(answered);
+        let head = |attempt| async move {
+            answered(self.while_mounted(self.client_for(attempt).head(&self.probe_path())).await.map(drop))
+        };
         any_attempt(timeout, false, head).await.map_err(|error| self.failed_probe(error))
     }
 
-    /// Fails unless it can store an `object` of so many `bytes`, and read it back, each within `timeout`.
-    pub async fn round_trip(&self, object: ObjectName, bytes: usize, timeout: Duration) -> Result<()> {
-        let (path, contents) = (Path::from_iter([OBJECTS, &object.to_string()]), Bytes::from(vec![0; bytes]));
-        let put =
-            |attempt| self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).map_ok(drop);
+    /// Fails unless it can store an object of so many `bytes`, and read it back, each within `timeout`. The names of this `node`'s
+    /// attempts take turns, so one that the store doesn't take fails no worker.
+    pub async fn round_trip(&self, node: Incarnation, bytes: usize, timeout: Duration) -> Result<()> {
+        let (contents, stored) = (&Bytes::from(vec![0; bytes]), &OnceLock::new());
+        let put = |attempt| async move {
+            // An object never changes, so each size has names of its own.
+            let turn = self.probe_count.fetch_add(1, Ordering::Relaxed) % u64::from(ObjectName::ALTERNATIVES);
+            let path =
+                Path::from_iter([OBJECTS, &ObjectName::of_probe(node.0 ^ bytes as u64 ^ turn << 32).to_string()]);
+            self.while_mounted(self.client_for(attempt).put(&path, contents.clone().into())).await?;
+            stored.get_or_init(|| path);
+            Ok(())
+        };
         // The collector may have deleted it by now.
-        let get = |attempt| self.client_for(attempt).get_range(&path, 0..bytes as u64).map_ok(drop).map(answered);
+        let get = |attempt| {
+            self.client_for(attempt).get_range(stored.get().expect("a put"), 0..bytes as u64).map_ok(drop).map(answered)
+        };
         let is_large = bytes as u64 > SMALL_BYTES;
         let outcome = any_attempt(timeout, is_large, put).and_then(|()| any_attempt(timeout, is_large, get)).await;
         if !is_large {
             self.watch.probed(outcome.is_ok());
         }
         outcome.map_err(|error| self.failed_probe(error))
+    }
+
+    /// Where the next request goes that only shows how the store answers.
+    pub(super) fn probe_path(&self) -> Path {
+        let number = self.probe_count.fetch_add(1, Ordering::Relaxed) % PROBE_PATHS;
+        if self.s3.is_some() { format!("probes/{number}/{PROBE}").into() } else { PROBE.into() }
     }
 
     /// Later attempts make new connections, as those in the pool may be dead.

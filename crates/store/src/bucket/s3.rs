@@ -118,6 +118,16 @@ impl Bucket {
         }
     }
 
+    /// Whether a listing has this `path`, if the store is S3 and lists it.
+    pub(super) async fn is_listed(&self, path: &Path) -> Option<bool> {
+        let s3 = self.s3.as_ref()?;
+        let key = &Path::from_iter(s3.prefix.parts().chain(path.parts()));
+        let page = |_| s3.unpooled.list_paginated(Some(key.as_ref()), PaginatedListOptions::default());
+        let PaginatedListResult { result, page_token } = self.hedged(Direction::Download, 0, page).await.ok()?;
+        let is_listed = result.objects.iter().any(|file| file.location == *key);
+        (is_listed || page_token.is_none_or(|token| token.is_empty())).then_some(is_listed)
+    }
+
     /// Waits for a `page`, unless the store stops answering other requests too.
     async fn while_answering<T>(&self, page: impl Future<Output = Result<T>>) -> Result<T> {
         let outage = async {

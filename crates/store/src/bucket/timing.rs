@@ -14,10 +14,12 @@ pub struct RequestTimes {
     pub summed: Duration,
     /// How many have begun.
     pub count: u64,
+    /// The bytes of rows that have been stored for commits, but for those in vital objects.
+    pub row_bytes: u64,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Timing(Mutex<Totals>);
+pub(crate) struct Timing(Mutex<Totals>);
 
 #[derive(Debug, Default)]
 struct Totals {
@@ -40,19 +42,23 @@ impl Totals {
 
 impl Timing {
     /// Counts a request for as long as the result lives.
-    pub(super) fn begin(&self) -> Timed<'_> {
+    pub(crate) fn begin(&self) -> Timed<'_> {
         let mut totals = self.0.lock();
         totals.update().in_flight += 1;
         totals.times.count += 1;
         Timed(self)
     }
 
-    pub(super) fn read(&self) -> RequestTimes {
+    pub(super) fn add_rows(&self, bytes: u64) {
+        self.0.lock().times.row_bytes += bytes;
+    }
+
+    pub(crate) fn read(&self) -> RequestTimes {
         self.0.lock().update().times
     }
 }
 
-pub(super) struct Timed<'a>(&'a Timing);
+pub(crate) struct Timed<'a>(&'a Timing);
 
 impl Drop for Timed<'_> {
     fn drop(&mut self) {

@@ -68,14 +68,29 @@ impl Mirror {
         self.bucket.put_file(FOLDER, &file_name(entry.number, &bytes), bytes.into()).await
     }
 
+    /// The same for an entry that is no takeover. If the bucket doesn't take the copy's name, a number is appended to that.
+    pub async fn copy_under_any_name(&self, entry: &Entry) -> Result<()> {
+        let bytes = &Bytes::from(encode(entry));
+        let first = &file_name(entry.number, bytes);
+        let put = |number| async move {
+            let name = if number == 0 { first.clone() } else { format!("{first}-{number}") };
+            self.bucket.put_file(FOLDER, &name, bytes.clone()).await
+        };
+        self.bucket.put_under_any_name(bytes.len() as u64, put).boxed().await
+    }
+
     /// Whether the bucket has a recent `entry` of the log. If not, it is another cluster's, or none's.
     pub async fn has_copy(&self, entry: &Entry) -> Result<bool> {
-        if self.bucket.has_file(FOLDER, &file_name(entry.number, &encode(entry))).await? {
+        let own = file_name(entry.number, &encode(entry));
+        if self.bucket.has_file(FOLDER, &own).await? {
+            return Ok(true);
+        }
+        let files = self.files_from(entry.number).await?;
+        if files.iter().any(|(_, name)| name.starts_with(&own)) {
             return Ok(true);
         }
         // An earlier release's copy has other bytes, and so another name.
-        for (_, name) in self.files_from(entry.number).await?.into_iter().filter(|(number, _)| *number == entry.number)
-        {
+        for (_, name) in files.into_iter().filter(|(number, _)| *number == entry.number) {
             if decode(&self.bucket.get_file(FOLDER, &name).await?).is_ok_and(|copy| copy == *entry) {
                 return Ok(true);
             }

@@ -29,7 +29,7 @@ use super::writer::{Errand, Input, Writer};
 use super::{Arrangement, Arrangements, Listed, Shared};
 use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::{Hold, Merge, Run};
-use crate::{ArrangementId, History, Layout, Manifest, Trace, retry};
+use crate::{ArrangementId, History, Layout, Manifest, Trace};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -107,7 +107,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     });
     let put_changelog_segments = async {
         let Some((name, bytes)) = &checkpoint.changelog_segments else { return Ok(()) };
-        retry(|| objects.store.bucket().put_vital(**name, bytes.clone())).await?;
+        objects.store.bucket().put_for_commit(**name, bytes, true).await?;
         objects.stored.lock().push(**name);
         Ok(())
     };

@@ -237,6 +237,7 @@ impl State {
         background: impl Into<Pool>,
     ) -> Self {
         let (prompt, background): (Pool, Pool) = (prompt.into(), background.into());
+        store.note_membership(generation, worker);
         let shared = Arc::new(Shared {
             objects: Objects::new(store, generation, worker, sizes, &background),
             background: background.clone(),

@@ -7,6 +7,7 @@ pub mod prefetcher;
 pub mod store;
 
 mod fetcher;
+mod inherited;
 mod memory;
 mod waits;
 mod wanted;

@@ -1,6 +1,6 @@
 //! Fills the disk cache with partitions that another worker owns, and that may come to this one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,8 +30,8 @@ pub struct Prefetcher {
     manifests: Vec<Arc<Manifest>>,
     /// The segments that it wanted of those.
     wanted: Wanted,
-    /// See [`Self::largest_first`].
-    fetches_largest_first: bool,
+    /// The partitions that some fetch has got whole, and that all since have followed.
+    warm: BTreeSet<Partition>,
 }
 
 /// The bytes that one fetch found missing from the cache.
@@ -49,30 +49,28 @@ pub struct Fetched {
 impl Prefetcher {
     /// One that has fetched nothing yet.
     pub fn new(store: Store) -> Self {
-        let (manifests, wanted) = Default::default();
-        Self { store: store.for_prefetching(), manifests, wanted, fetches_largest_first: false }
+        let (manifests, wanted, warm) = Default::default();
+        Self { store: store.for_prefetching(), manifests, wanted, warm }
     }
 
-    /// One for a worker that serves nothing until it has everything. Merges replace small runs within seconds, so a fetch that
-    /// began with those would gain on the commits only by what its link carries beyond their writes.
-    pub fn largest_first(store: Store) -> Self {
-        Self { fetches_largest_first: true, ..Self::new(store) }
-    }
-
-    /// Fills the free part of the memory cache with what the last fetch wanted, for `max_time` at most.
+    /// Puts what the last fetch wanted into the memory cache, for `max_time` at most: young runs while there is room, and then indexes.
     pub async fn preload(&self, max_time: Duration) {
         let began = Instant::now();
         for segment in Vec::from_iter(self.wanted.segments()) {
-            if began.elapsed() >= max_time || !self.store.preload(segment).await {
+            if began.elapsed() >= max_time {
                 break;
             }
+            self.store.preload(segment).await;
             tokio::task::coop::consume_budget().await;
         }
     }
 
     /// Fetches what `partitions` have at a commit. The unfinished views of its `catalog` are left out, as no epoch waits for those.
     /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
-    /// It stops once `max_bytes` have been fetched.
+    ///
+    /// It stops once `max_bytes` have been fetched. Warm partitions go first, so that they stay warm whatever else is followed. The others
+    /// begin with their largest runs, as merges replace small ones within seconds.
+    ///
     /// With `ask_owner`, the bucket supplies only what the partitions' owners don't have in their caches.
     pub async fn fetch(
         &mut self,
@@ -89,11 +87,12 @@ impl Prefetcher {
         }
         self.manifests =
             try_join_all(followed.keys().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
-        self.wanted.update(followed, &self.manifests, is_wanted, store.disk.capacity_bytes / 2);
+        let partitions = BTreeSet::from_iter(partitions.iter().copied());
+        self.warm.retain(|partition| partitions.contains(partition));
+        self.wanted.update((followed, &self.warm), &self.manifests, is_wanted, store.disk.capacity_bytes / 2);
         let mut missing = self.wanted.missing(store);
-        if self.fetches_largest_first {
-            missing.reverse();
-        }
+        let first_new = missing.partition_point(|candidate| !candidate.is_new);
+        missing[first_new..].reverse();
 
         let (mut cold, mut by_owner) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let (mut cold_bytes, mut left_bytes) = (0, 0);
@@ -124,6 +123,9 @@ impl Prefetcher {
         let fetches =
             Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
         stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
+        if left_bytes == 0 {
+            self.warm = partitions;
+        }
         Ok(Fetched { cold_bytes, left_bytes, took: began.elapsed(), from_owners })
     }
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{CacheStats, ReadPhase};
 use seamline_core::memory::Account;
-use seamline_core::{Catalog, Epoch, Error, Extent, ObjectName, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, Extent, Generation, ObjectName, Result, SqlState, WorkerIndex};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -21,12 +21,13 @@ use crate::budget::{ByteBudget, detached};
 use crate::segment::{Address, Part, Stored};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
+use crate::storage::inherited::Inherited;
 use crate::storage::memory::{Cached, MemoryCache};
 use crate::storage::waits::ScanWaits;
 use crate::storage::write_behind::Urgency;
 use crate::trace::manifest::ManifestReader;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
-use crate::{ArrangementId, Block, Bucket, Catalogs, History, Manifest, Symptom, Trace};
+use crate::{ArrangementId, Block, Bucket, Catalogs, History, Manifest, Pool, Symptom, Trace};
 
 /// Enough for the commits in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = seamline_core::MAX_COMMITS_IN_FLIGHT + 2;
@@ -46,6 +47,7 @@ pub struct Store {
     memory: Arc<MemoryCache>,
     pub(crate) disk: Arc<DiskCache>,
     reads: Arc<Mutex<CacheStats>>,
+    inherited: Arc<Inherited>,
     /// See [`Self::take_has_spilled`].
     has_spilled: Arc<AtomicBool>,
     manifests: Arc<Mutex<RecentManifests>>,
@@ -132,6 +134,7 @@ impl Store {
             memory,
             disk,
             reads: Arc::default(),
+            inherited: Arc::default(),
             has_spilled: Arc::default(),
             manifests: Arc::default(),
             manifest_reader: Arc::default(),
@@ -211,6 +214,16 @@ impl Store {
     /// How long scans have waited for the bucket, since [`Self::timing_scans`].
     pub fn scan_waits(&self) -> Duration {
         self.scan_waits.as_ref().map_or(Duration::ZERO, |waits| waits.total())
+    }
+
+    /// Notes that this process writes the objects of a `worker` in a `generation`. Those of others before that are [inherited](super::inherited).
+    pub(crate) fn note_membership(&self, generation: Generation, worker: WorkerIndex) {
+        self.inherited.note_membership(generation, worker);
+    }
+
+    /// For how long, in all, epochs have had [first reads](super::inherited) in flight.
+    pub fn first_read_time(&self) -> Duration {
+        self.inherited.first_reads.read().waited
     }
 
     /// The handle that a scan is to read through.
@@ -386,6 +399,7 @@ impl Store {
 
     /// Reads some parts together: from the disk cache, or else with their segments from the bucket.
     async fn read(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
+        let is_first = self.heats && self.inherited.note_read(addresses.iter().map(|address| address.extent));
         let (store, addresses) = (self.clone(), addresses.to_vec());
         let reading = async move {
             match store.read_in_turn(&addresses).await {
@@ -394,7 +408,13 @@ impl Store {
             }
         };
         // The reader pays for the parts that it holds and the cache doesn't, even if it had to wait its turn.
-        detached(Account::current().run(Box::pin(reading))).await
+        let reading = Account::current().run(Box::pin(reading));
+        if !is_first {
+            return detached(reading).await;
+        }
+        // As a task of its own, it takes none of the reader's processor time.
+        let _timed = self.inherited.first_reads.begin();
+        Pool::current().run(reading).await
     }
 
     /// The handle through which a read that has met this `error` is to wait, if it may be a [hang](Lane::for_hangs).
@@ -514,14 +534,21 @@ impl Store {
         }
     }
 
-    /// Copies a segment from the disk cache to the memory cache, if that lacks it. False if there is no room.
-    pub(crate) async fn preload(&self, segment: Stored) -> bool {
-        if !self.memory.is_full() && !self.is_in_memory(segment) {
+    /// Copies a segment from the disk cache to the memory cache, if that lacks it. Once that is full, only its index is copied.
+    pub(crate) async fn preload(&self, segment: Stored) {
+        if self.is_in_memory(segment) {
+            return;
+        }
+        let root = segment.root();
+        if !self.memory.is_full() {
             let bytes = self.disk.read(&[segment.extent]).await.pop().flatten();
             let parts = bytes.and_then(|bytes| segment.open(&bytes).ok());
             parts.into_iter().flatten().for_each(|(extent, part)| self.keep(extent, part));
+        } else if root.is_index()
+            && let Some(Ok(index)) = self.disk.read(&[root.extent]).await.pop().flatten().map(|bytes| root.open(bytes))
+        {
+            self.memory.insert_for_lookup(root.extent, index.into());
         }
-        !self.memory.is_full()
     }
 
     /// Puts a part in the memory cache.
@@ -538,9 +565,16 @@ impl Store {
 
     /// See [`Fetcher::fetch`].
     fn fetch(&self, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<'_> {
-        let began = Instant::now();
+        // What a full cache lacks now, it will lack again.
+        let (is_full, capacity_bytes) = match self.disk.has_folder() {
+            true => (self.disk.is_full(), self.disk.capacity_bytes),
+            false => (self.memory.is_full(), self.memory.capacity_bytes()),
+        };
+        let is_first = self.heats && !is_full && self.inherited.note_fetch(segment.extent, capacity_bytes);
+        let (began, timed) = (Instant::now(), is_first.then(|| self.inherited.first_reads.begin()));
         self.lane.fetcher.fetch(segment, wanted).inspect_ok(move |_| {
-            self.scan_waits.iter().filter(|_| self.is_scanning).for_each(|waits| waits.add(began));
+            drop(timed);
+            self.scan_waits.iter().filter(|_| self.is_scanning && !is_first).for_each(|waits| waits.add(began));
             let mut reads = self.reads.lock();
             reads.bucket_reads += 1;
             reads.bucket_bytes += segment.extent.len;
@@ -550,5 +584,6 @@ impl Store {
     /// Drops from the caches the objects that have for a while been neither `needed` nor read.
     pub(crate) fn sweep(&self, needed: &BTreeSet<ObjectName>) {
         self.memory.forget(&self.disk.sweep(needed));
+        self.inherited.sweep(needed);
     }
 }

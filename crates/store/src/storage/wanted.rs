@@ -13,7 +13,7 @@ use seamline_core::{ObjectName, Partition, RelationId, WorkerIndex};
 
 use crate::segment::Stored;
 use crate::storage::disk::Spared;
-use crate::trace::run::Run;
+use crate::trace::run::{Entry, Run};
 use crate::{ArrangementId, Manifest, Store, Trace};
 
 /// Stands for the records of a manifest's WAL. No manifest lists an arrangement of this index.
@@ -22,9 +22,12 @@ const LOG: ArrangementId = ArrangementId { relation: RelationId::UNIT, index: Ar
 /// The partitions that are followed, by their owners.
 pub(super) type Followed = BTreeMap<WorkerIndex, BTreeSet<Partition>>;
 
-/// A segment with followed rows. Those of small runs sort first, as they serve the most lookups for their size.
+/// A segment with followed rows. Those of warm partitions sort first, and then those of small runs, as they serve the most lookups
+/// for their size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
+    /// Whether none of its partitions is warm.
+    pub is_new: bool,
     run_bytes: u64,
     pub segment: Stored,
     pub owner: WorkerIndex,
@@ -33,6 +36,8 @@ pub(super) struct Candidate {
 #[derive(Default)]
 pub(super) struct Wanted {
     followed: Followed,
+    /// Those of them that have been fetched whole at some commit.
+    warm: BTreeSet<Partition>,
     /// The traces whose segments are the candidates.
     traces: BTreeMap<(WorkerIndex, ArrangementId), Arc<Trace>>,
     /// The first candidates, as many as fit, and all later ones. Each has the number of runs that list it.
@@ -50,15 +55,16 @@ impl Wanted {
     /// Moves on to other `manifests`, one for each owner of `followed` partitions, of which it wants `max_bytes` at most.
     pub fn update(
         &mut self,
-        followed: Followed,
+        (followed, warm): (Followed, &BTreeSet<Partition>),
         manifests: &[Arc<Manifest>],
         is_wanted: impl Fn(RelationId) -> bool,
         max_bytes: u64,
     ) {
-        if followed != self.followed {
+        if followed != self.followed || *warm != self.warm {
             // Sweeps must spare the objects until `missing` has seen which are still wanted.
             let objects = std::mem::take(&mut self.objects).into_iter().map(|(name, (_, spared))| (name, (0, spared)));
-            *self = Self { followed: followed.clone(), objects: objects.collect(), ..Self::default() };
+            *self =
+                Self { followed: followed.clone(), warm: warm.clone(), objects: objects.collect(), ..Self::default() };
         }
         let (mut old_traces, mut traces) = (std::mem::take(&mut self.traces), Vec::new());
         for (&owner, manifest) in followed.keys().zip(manifests) {
@@ -104,9 +110,11 @@ impl Wanted {
         runs.extend(new[common..].iter().map(|run| (run, 1)));
         for (run, change) in net(runs, |run| Arc::as_ptr(run)) {
             let needed = run.entries.iter().filter(|entry| entry.reached(partitions).next().is_some());
-            let segments = Vec::from_iter(needed.filter_map(|entry| entry.segment()));
-            let run_bytes = segments.iter().map(|segment| segment.extent.len).sum();
-            changes.extend(segments.into_iter().map(|segment| (Candidate { run_bytes, segment, owner }, change)));
+            let is_new = |entry: &Entry| entry.reached(&self.warm).next().is_none();
+            let segments = Vec::from_iter(needed.filter_map(|entry| Some((is_new(entry), entry.segment()?))));
+            let run_bytes = segments.iter().map(|(_, segment)| segment.extent.len).sum();
+            let candidate = |(is_new, segment)| (Candidate { is_new, run_bytes, segment, owner }, change);
+            changes.extend(segments.into_iter().map(candidate));
         }
         // A delta that takes the place of others spells their runs out again, so the same run may come at a new address.
         net(changes, |candidate| *candidate).into_iter().for_each(|(candidate, change)| self.count(candidate, change));
@@ -231,7 +239,7 @@ mod tests {
         for relation in 0..20 {
             append(&mut state, relation, 5_000..5_010);
             let manifests = commit(&mut state, &store).await;
-            wanted.update([(0, (0..4).collect())].into(), &manifests, |_| true, u64::MAX);
+            wanted.update(([(0, (0..4).collect())].into(), &BTreeSet::new()), &manifests, |_| true, u64::MAX);
             if let Some(last) = last.replace(manifests[0].clone()) {
                 let traces = last.traces.values().zip(manifests[0].traces.values());
                 let rebuilt = traces.filter(|(old, new)| !Arc::ptr_eq(old, new)).count();
@@ -279,7 +287,12 @@ mod tests {
                     }
                     _ => {}
                 }
-                wanted.update([(0, partitions.clone())].into(), &manifests, |it| it != unready, max_bytes);
+                wanted.update(
+                    ([(0, partitions.clone())].into(), &BTreeSet::new()),
+                    &manifests,
+                    |it| it != unready,
+                    max_bytes,
+                );
                 let missing = segments(wanted.missing(&store));
 
                 let mut all = Vec::new();

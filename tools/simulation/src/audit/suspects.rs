@@ -50,7 +50,7 @@ impl Suspects {
             let why = &accused[name];
             let is_only_slow = ["it is slow", "far longer", "carries only"].iter().any(|words| why.contains(words));
             let has_blocked = clock::now() >= last_at + BLOCKAGE || why.contains("commit log");
-            assert!(!is_only_slow && (is_one_zone || has_blocked), "over a third are out on suspicion: {:?}", self.out);
+            assert!(has_blocked || is_one_zone && !is_only_slow, "over a third are out on suspicion: {:?}", self.out);
         }
     }
 }

@@ -9,6 +9,9 @@
 //! So a wrong guess wastes bandwidth, and loses no progress. The waste is bounded too. Few bytes are hedged at a time, and only
 //! while the store answers probes and the link isn't full; and each hedge that was in vain makes all requests wait longer, as TCP's timeout backs off.
 //!
+//! What a node has learnt of a slow store must not outlast that store. So every two seconds one silent request is hedged, however long
+//! requests have been taking, and a hedge that wins gives the latency anew. For large uploads, [samples](super::samples) do the same.
+//!
 //! A commit waits for the slowest upload of all workers. So the uploads of merges and backfills have a [`Priority`] of their own, and
 //! their bytes, their hedges and their back-off delay no hedge of a commit's.
 
@@ -23,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::attempts::Attempts;
 use super::{Bucket, PLACEHOLDER, RequestTimes, unavailable};
 use crate::budget::ByteBudget;
 use crate::watch::OVERDUE;
@@ -33,14 +37,12 @@ pub(super) const SMALL_BYTES: u64 = 16 << 10;
 const MAX_HEDGED_BYTES: u64 = 1 << 20;
 /// The shortest silence after which a request is hedged.
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
-/// The shortest silence after which a hedge is replaced by another.
-const MIN_HEDGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest that a node waits in silence without making any new request, and the shortest time from one hedge to the next.
+pub(super) const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// The silence after which a small request fails.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a large request that is silent checks that the store still answers.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
-/// The size of the upload that shows whether the link is full.
-const SAMPLE_BYTES: usize = 256 << 10;
 /// The range of rates that a link is taken to have, in bytes per second.
 const MIN_RATE: f64 = 32e3;
 const MAX_RATE: f64 = 50e6;
@@ -66,6 +68,10 @@ pub(super) enum Priority {
 pub(super) struct Traffic {
     /// What a small request has taken of late.
     latency: Mutex<Duration>,
+    /// When a small request was last hedged.
+    hedged_at: Mutex<Option<Instant>>,
+    /// How many parts of large answers have arrived.
+    arrivals: Arc<AtomicU64>,
     /// For each [`Priority`].
     classes: [Class; 2],
 }
@@ -91,9 +97,14 @@ impl Default for Class {
 
 impl Traffic {
     /// How long a request of `bytes` may be silent before it is hedged.
-    fn timeout(&self, priority: Priority, bytes: u64) -> Duration {
+    pub(super) fn timeout(&self, priority: Priority, bytes: u64) -> Duration {
         let latency = (*self.latency.lock() * 3).max(MIN_TIMEOUT);
         latency + self.time_to_carry(priority, bytes, *self.classes[priority as usize].rate.lock())
+    }
+
+    /// The same for a hedge, before another is made.
+    fn hedge_timeout(&self, priority: Priority, bytes: u64) -> Duration {
+        (self.timeout(priority, bytes) * BACKOFF).max(MAX_SILENCE)
     }
 
     /// How long a request of `bytes` takes at `rate`, if it shares the link with all others down to this `priority`.
@@ -103,15 +114,19 @@ impl Traffic {
         Duration::from_secs_f64(shared as f64 / rate)
     }
 
-    /// Learns from an attempt that has carried `bytes`. A large one shows that the link is at least that fast.
-    fn measure(&self, bytes: u64, took: Duration) {
+    /// Learns from an attempt that has carried `bytes`. A large one shows that the link is at least that fast, and one on a new
+    /// connection that the latency is no higher.
+    fn measure(&self, bytes: u64, took: Duration, is_new_connection: bool) {
+        let mut latency = self.latency.lock();
         if bytes > SMALL_BYTES {
             for mut rate in self.classes.iter().map(|class| class.rate.lock()) {
                 *rate = (bytes as f64 / (took * BACKOFF).as_secs_f64()).clamp(*rate, MAX_RATE);
             }
         } else {
-            let mut latency = self.latency.lock();
             *latency = (*latency * 7 + took) / 8;
+        }
+        if is_new_connection {
+            *latency = took.min(*latency);
         }
     }
 }
@@ -135,16 +150,15 @@ pub(super) struct Attempt {
     pub is_hedge: bool,
     /// When it began, or last made progress.
     progress: watch::Sender<Instant>,
+    /// If it is large, [`Traffic::arrivals`].
+    arrivals: Option<Arc<AtomicU64>>,
 }
 
 impl Attempt {
-    fn new(objects: &Arc<dyn ObjectStore>, is_hedge: bool) -> Self {
-        Self { objects: objects.clone(), is_hedge, progress: watch::Sender::new(Instant::now()) }
-    }
-
     /// Notes that a part of the answer has arrived.
     pub fn progressed(&self) {
         self.progress.send_replace(Instant::now());
+        self.arrivals.iter().for_each(|arrivals| _ = arrivals.fetch_add(1, Ordering::Relaxed));
     }
 }
 
@@ -164,49 +178,33 @@ impl Bucket {
         let _in_flight = InFlight::count(&class.bytes_in_flight, bytes);
         let make = |attempt: &Attempt| {
             let (began, answer) = (Instant::now(), request(attempt.clone()));
+            let is_new_connection = attempt.is_hedge && self.unpooled.is_some();
             async move {
                 if let Some(requests) = &self.slowed {
                     let is_straggler = requests.fetch_add(1, Ordering::Relaxed) % 100 == 99;
                     sleep(Duration::from_millis(if is_straggler { 2000 } else { 100 })).await;
                 }
-                answer.await.inspect(|_| traffic.measure(bytes, began.elapsed()))
+                answer.await.inspect(|_| traffic.measure(bytes, began.elapsed(), is_new_connection))
             }
         };
-        let (first, hedge) =
-            (Attempt::new(&self.objects, false), Attempt::new(self.unpooled.as_ref().unwrap_or(&self.objects), true));
-        let (hedge_began, is_large) = (watch::Sender::new(Instant::now()), bytes > SMALL_BYTES);
+        let is_large = bytes > SMALL_BYTES;
+        let [first, hedge] = [0, 1].map(|number| Attempt {
+            objects: self.client_for(number).clone(),
+            is_hedge: number > 0,
+            progress: watch::Sender::new(Instant::now()),
+            arrivals: is_large.then(|| traffic.arrivals.clone()),
+        });
         let hedges = async {
-            loop {
-                silence(&[&first.progress], || traffic.timeout(self.priority, bytes)).await;
-                // The first attempt may be anything but silent: the client repeats it while the store asks to slow down.
-                while self.throttles.0[direction as usize].is_on() {
-                    sleep(MIN_TIMEOUT).await;
-                }
+            let make = || make(&hedge);
+            match direction {
                 // A folder has no connections to lose, and each attempt that hangs in it keeps a thread.
-                if self.unpooled.is_none() {
-                    return make(&hedge).await;
+                _ if self.unpooled.is_none() => {
+                    silence(&[&first.progress], || traffic.timeout(self.priority, bytes)).await;
+                    make().await
                 }
-                let mut first_progress = first.progress.subscribe();
-                let hedging = async {
-                    let _reserved = if is_large { Some(class.hedges.reserve(bytes).await) } else { None };
-                    while is_large && !self.is_worth_hedging(direction, bytes, &*hedge.objects).await {}
-                    hedge_began.send_replace(Instant::now());
-                    let timeout = || (traffic.timeout(self.priority, bytes) * BACKOFF).max(MIN_HEDGE_TIMEOUT);
-                    let (signs, in_vain) = ([&hedge_began, &hedge.progress], InVain(class, bytes));
-                    tokio::select! {
-                        biased;
-                        answer = make(&hedge) => {
-                            std::mem::forget(in_vain);
-                            Some(answer)
-                        }
-                        () = silence(&signs, timeout) => None,
-                    }
-                };
-                tokio::select! {
-                    biased;
-                    _ = first_progress.changed() => {}
-                    answer = hedging => if let Some(answer) = answer { return answer },
-                }
+                _ if !is_large => self.hedge_small(direction, make).await,
+                Direction::Upload => self.hedge_large_upload(bytes, make).await,
+                Direction::Download => self.hedge_large_download(bytes, [&first, &hedge], make).await,
             }
         };
         let signs = [&first.progress, &hedge.progress];
@@ -234,7 +232,7 @@ impl Bucket {
     }
 
     /// The age of an upload that keeps a commit waiting, and the bytes of all uploads in flight, if its path may be to blame. It isn't
-    /// for a folder, nor while the store refuses requests. But probes also fail by waiting behind the uploads, so they say nothing of a
+    /// for a folder, nor while the store refuses requests or takes that upload's [twins](super::stuck). But probes also fail by waiting behind the uploads, so they say nothing of a
     /// path that has lately carried a slow one to its end.
     pub fn overdue_upload(&self) -> Option<(Duration, u64)> {
         let (age, ()) = self.urgent_uploads.overdue()?;
@@ -243,7 +241,7 @@ impl Bucket {
         let is_refused = has_failed || self.throttles.0[Direction::Upload as usize].is_on();
         let classes = self.traffic[Direction::Upload as usize].classes.iter();
         let bytes = classes.map(|class| class.bytes_in_flight.load(Ordering::Relaxed)).sum();
-        (self.folder.is_none() && !is_refused).then_some((age, bytes))
+        (self.folder.is_none() && !is_refused && !self.comparison.clears_the_path()).then_some((age, bytes))
     }
 
     /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.
@@ -265,28 +263,105 @@ impl Bucket {
         }
     }
 
-    /// Whether the store answers, and the link has room for `bytes` once more. It takes its time to say no.
-    async fn is_worth_hedging(&self, direction: Direction, bytes: u64, unpooled: &dyn ObjectStore) -> bool {
-        let is_answering = self.is_answering(direction).await;
-        // A download shows its own progress.
-        if !is_answering || direction == Direction::Download || bytes <= SAMPLE_BYTES as u64 {
-            return is_answering;
+    /// The first answer to any hedge of a small request. Earlier ones go on, as the store may be slow as well.
+    async fn hedge_small<F: Future>(&self, direction: Direction, make: impl Fn() -> F) -> F::Output {
+        let traffic = &self.traffic[direction as usize];
+        let mut hedges = Attempts::keeping(TIMEOUT.div_duration_f64(MAX_SILENCE) as u32);
+        loop {
+            let (since, is_first) = (Instant::now(), hedges.count() == 0);
+            let timeout = || {
+                let usual =
+                    if is_first { traffic.timeout(self.priority, 0) } else { traffic.hedge_timeout(self.priority, 0) };
+                let last_of_any = traffic.hedged_at.lock().map_or(Duration::ZERO, |at| at - since.min(at));
+                usual.min(last_of_any + MAX_SILENCE)
+            };
+            tokio::select! {
+                biased;
+                answer = hedges.next() => return answer,
+                () = until_older(|| since, timeout).then(|()| self.until_unthrottled(direction)) => hedges.push(make()),
+            }
+            *traffic.hedged_at.lock() = Some(Instant::now());
         }
-        let (began, timeout) = (Instant::now(), self.traffic[direction as usize].timeout(self.priority, 0));
-        let is_stored = unhedged(unpooled.put(&self.probe_path, vec![0; SAMPLE_BYTES].into())).await.is_ok();
-        let is_prompt = is_stored && began.elapsed() < timeout;
-        if !is_prompt {
-            sleep(if is_stored { began.elapsed() * BACKOFF } else { timeout }).await;
+    }
+
+    /// The first answer to any hedge of an upload of so many `bytes`.
+    async fn hedge_large_upload<F: Future>(&self, bytes: u64, make: impl Fn() -> F) -> F::Output {
+        let traffic = &self.traffic[Direction::Upload as usize];
+        let (class, began) = (&traffic.classes[self.priority as usize], Instant::now());
+        let timeout = || traffic.timeout(self.priority, bytes);
+        until_older(|| began, || timeout().min(MAX_SILENCE)).await;
+        self.until_unthrottled(Direction::Upload).await;
+        let (mut reserved, mut hedges) = (class.hedges.reserve(bytes).await, Attempts::keeping(1));
+        Box::pin(self.until_lost(bytes, began, timeout)).await;
+        loop {
+            let in_vain = InVain(class, bytes);
+            hedges.push(make().inspect(move |_| std::mem::forget(in_vain)));
+            let next_turn = async {
+                Box::pin(self.until_lost(bytes, Instant::now(), || traffic.hedge_timeout(self.priority, bytes))).await;
+                self.until_unthrottled(Direction::Upload).await;
+                drop(reserved);
+                class.hedges.reserve(bytes).await
+            };
+            tokio::select! {
+                biased;
+                answer = hedges.next() => return answer,
+                next = next_turn => reserved = next,
+            }
         }
-        is_prompt
+    }
+
+    /// The same for a download, which shows its own progress. A hedge is given up as soon as the `first` attempt makes any.
+    async fn hedge_large_download<F: Future>(
+        &self,
+        bytes: u64,
+        [first, hedge]: [&Attempt; 2],
+        make: impl Fn() -> F,
+    ) -> F::Output {
+        let traffic = &self.traffic[Direction::Download as usize];
+        let class = &traffic.classes[self.priority as usize];
+        let time_to_carry = || traffic.time_to_carry(self.priority, bytes, *class.rate.lock());
+        loop {
+            silence(&[&first.progress], || traffic.timeout(self.priority, bytes).min(time_to_carry() + MAX_SILENCE))
+                .await;
+            self.until_unthrottled(Direction::Download).await;
+            let mut first_progress = first.progress.subscribe();
+            let hedging = async {
+                let _reserved = class.hedges.reserve(bytes).await;
+                while !self.is_answering(Direction::Download).await {}
+                let (began, arrivals) = (watch::Sender::new(Instant::now()), traffic.arrivals.load(Ordering::Relaxed));
+                let (signs, in_vain) = ([&began, &hedge.progress], InVain(class, bytes));
+                let answer = tokio::select! {
+                    biased;
+                    answer = make() => Some(answer),
+                    () = silence(&signs, || traffic.hedge_timeout(self.priority, bytes)) => None,
+                };
+                // A link on which nothing large arrives is broken, and not narrow.
+                if answer.is_some() || traffic.arrivals.load(Ordering::Relaxed) == arrivals {
+                    std::mem::forget(in_vain);
+                }
+                answer
+            };
+            tokio::select! {
+                biased;
+                _ = first_progress.changed() => {}
+                answer = hedging => if let Some(answer) = answer { return answer },
+            }
+        }
+    }
+
+    /// Waits while the store asks to slow down. The client repeats such requests by itself, so they are anything but silent.
+    pub(super) async fn until_unthrottled(&self, direction: Direction) {
+        while self.throttles.0[direction as usize].is_on() {
+            sleep(MIN_TIMEOUT).await;
+        }
     }
 
     /// Whether a small request gets any answer in time.
     pub(super) fn is_answering(&self, direction: Direction) -> BoxFuture<'_, bool> {
         let probe = move |attempt: Attempt| async move {
             match direction {
-                Direction::Upload => drop(attempt.objects.put(&self.probe_path, PLACEHOLDER.as_slice().into()).await),
-                Direction::Download => drop(attempt.objects.head(&self.probe_path).await),
+                Direction::Upload => drop(attempt.objects.put(&self.probe_path(), PLACEHOLDER.as_slice().into()).await),
+                Direction::Download => drop(attempt.objects.head(&self.probe_path()).await),
             }
             Ok(())
         };
@@ -314,7 +389,12 @@ fn last_of(signs: &[&watch::Sender<Instant>]) -> Instant {
 
 /// Returns once the last of the `signs` is older than `timeout`, which may change meanwhile.
 async fn silence(signs: &[&watch::Sender<Instant>], timeout: impl Fn() -> Duration) {
-    while let Some(left) = timeout().checked_sub(last_of(signs).elapsed()).filter(|left| !left.is_zero()) {
+    until_older(|| last_of(signs), timeout).await
+}
+
+/// Returns once a `moment` is older than `timeout`. Both may change meanwhile.
+pub(super) async fn until_older(moment: impl Fn() -> Instant, timeout: impl Fn() -> Duration) {
+    while let Some(left) = timeout().checked_sub(moment().elapsed()).filter(|left| !left.is_zero()) {
         sleep(left.min(MIN_TIMEOUT)).await;
     }
 }
@@ -345,84 +425,4 @@ impl Drop for InFlight<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use seamline_core::{Generation, ObjectName};
-
-    use super::*;
-
-    const LARGE_BYTES: u64 = 16 << 20;
-
-    fn bucket() -> Bucket {
-        let objects = Arc::new(object_store::memory::InMemory::new());
-        Bucket::over_network(objects.clone(), objects)
-    }
-
-    /// The seconds until a request ends whose nth attempt takes `seconds(n)`, whether it succeeds, and how many attempts it makes.
-    async fn outcome(bucket: &Bucket, bytes: u64, seconds: impl Fn(u64) -> u64) -> (u64, bool, u64) {
-        let (began, attempts) = (Instant::now(), AtomicU64::new(0));
-        let request = |_| sleep(Duration::from_secs(seconds(attempts.fetch_add(1, Ordering::Relaxed)))).map(Ok);
-        let is_ok = bucket.hedged(Direction::Upload, bytes, request).await.is_ok();
-        (began.elapsed().as_secs(), is_ok, attempts.into_inner())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_straggling_request_is_overtaken_by_a_second() {
-        let bucket = bucket().slowed();
-        let mut slowest = Duration::ZERO;
-        for sequence in 0..300 {
-            let began = Instant::now();
-            bucket.put(ObjectName::new(Generation(1), 0, sequence), "".into()).await.unwrap();
-            slowest = slowest.max(began.elapsed());
-        }
-        assert!((400..500).contains(&slowest.as_millis()), "{slowest:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_request_is_never_cut_short_and_the_next_is_not_hedged() {
-        let bucket = bucket();
-        let (took, is_ok, attempts) = outcome(&bucket, LARGE_BYTES, |_| 200).await;
-        assert!((took, is_ok) == (200, true) && attempts <= 6, "{took} s, {attempts} attempts");
-        assert_eq!(outcome(&bucket, LARGE_BYTES, |_| 200).await, (200, true, 1));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_failed_probe_hides_an_overdue_upload_only_if_the_path_carries_none() {
-        for first_takes in [2, 9] {
-            let bucket = bucket();
-            let is_reported = async {
-                sleep(Duration::from_secs(3)).await;
-                bucket.noted(unavailable("it doesn't answer"));
-                bucket.overdue_upload().is_some()
-            };
-            let upload = |seconds| outcome(&bucket, LARGE_BYTES, move |_| seconds);
-            assert_eq!(tokio::join!(upload(first_takes), upload(9), is_reported).2, first_takes == 2);
-        }
-    }
-
-    /// The last case is what would happen with only one priority.
-    #[tokio::test(start_paused = true)]
-    async fn a_commits_upload_is_hedged_as_soon_beside_a_backfills_as_alone() {
-        let mut millis = Vec::new();
-        for (backfills, priority) in [(0, Priority::Foreground), (4, Priority::Foreground), (4, Priority::Background)] {
-            let bucket = Bucket { priority, ..bucket() };
-            let background = bucket.in_background();
-            let backfills = futures::future::join_all((0..backfills).map(|_| outcome(&background, LARGE_BYTES, |_| 5)));
-            let commit = async {
-                let began = Instant::now();
-                outcome(&bucket, 1 << 20, |attempt| if attempt == 0 { 5 } else { 0 }).await;
-                began.elapsed().as_millis()
-            };
-            millis.push(tokio::join!(backfills, commit).1);
-        }
-        println!("{millis:?} ms");
-        assert!(millis[0] < 350 && millis[1] == millis[0] && millis[2] > 1500, "{millis:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn dead_connections_cost_seconds_and_only_endless_silence_is_an_error() {
-        assert_eq!(outcome(&bucket(), 0, |attempt| if attempt < 3 { 9999 } else { 0 }).await, (4, true, 4));
-        assert_eq!(outcome(&bucket(), LARGE_BYTES, |attempt| if attempt < 2 { 9999 } else { 0 }).await, (3, true, 3));
-        assert!(matches!(outcome(&bucket(), 0, |_| 9999).await, (20, false, _)));
-        assert!(matches!(outcome(&bucket(), LARGE_BYTES, |_| 9999).await, (544, false, _)));
-    }
-}
+mod tests;

@@ -1,0 +1,81 @@
+"""No request to the bucket keeps commits waiting for long. `crates/node/tests/cluster/deadlines.rs` has more forms."""
+
+import functools
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+
+from harness import PATIENCE_S, RESUME_S, Stream, in_background, patiently, seconds_until
+from harness.bucket import Bucket
+
+#: The most that fits in one packet.
+PACKET_BYTES = 1400
+#: What the names of these objects have in them.
+CATALOGS, PROBES = "-4294967295-", "-4294967293-"
+
+
+def upsert(rows):
+    return f"INSERT INTO t SELECT n, md5(random()::text) || md5(random()::text) FROM generate_series(1, {rows}) n"
+
+
+@pytest.mark.timed
+def test_commits_resume_soon_after_large_packets_to_the_bucket_were_lost(stack, launch):
+    """Each worker uploads about a megabyte. The connections that lose a packet stay silent, and all others work."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+    bucket.drops = lambda _, data, is_request: is_request and len(data) > PACKET_BYTES
+    in_background(cluster.sql, upsert(60_000))
+    time.sleep(3)
+    bucket.drops = lambda *_: False
+    assert seconds_until(lambda: cluster.sql(upsert(100)), RESUME_S) is not None
+
+
+@pytest.mark.timed
+def test_commits_resume_soon_after_an_outage_of_a_bucket_that_was_slow_before(stack, launch):
+    """Each request of three commits takes 2 s. Then the gateway loses power, and a quick one follows after 7 s."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    stream = Stream(cluster, "t", pa.schema([("id", pa.int64()), ("v", pa.string())]))
+    bucket.delay = lambda *_: time.sleep(2)
+    for offset in (1, 2, 3):
+        stream.send(offset, [(key, str(offset)) for key in range(100)])
+        stream.await_offset(offset)
+    bucket.delay, back_at = lambda *_: None, time.monotonic() + 7
+    bucket.drops = lambda connection, *_: connection.opened < back_at
+    stream.send(4, [(key, "4") for key in range(100)])
+    time.sleep(7)
+    assert seconds_until(lambda: cluster.sql(upsert(100)), RESUME_S) is not None
+
+
+def test_commits_get_past_a_name_for_which_the_bucket_answers_no_request(stack, launch):
+    """In turn: a worker's upload, an object that the leader looks for, a catalog, a copy of the log, and a notice."""
+    bucket, released = stack.enter_context(Bucket()), threading.Event()
+    cluster = launch(**bucket.flags(), workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    stack.callback(released.set)
+    hung = {}
+
+    def hang(kind, method, path):
+        if method == kind[0] and kind[1] in path and PROBES not in path:
+            hung.setdefault(kind, path)
+        if path in list(hung.values()):
+            released.wait()
+
+    kinds = [
+        ("PUT", "/objects/"),
+        ("HEAD", "/objects/"),
+        ("PUT", CATALOGS),
+        ("PUT", "/commits/"),
+        ("HEAD", "/takeovers/"),
+    ]
+    for number, kind in enumerate(kinds):
+        bucket.delay = lambda *request, kind=kind: hang(kind, *request)
+        for statement in upsert(3000), f"CREATE TABLE IF NOT EXISTS other{number} (n int)":
+            took = seconds_until(functools.partial(cluster.sql, statement), PATIENCE_S / 2)
+            assert took is not None, f"{hung}: {cluster.states()}"
+        assert kind in hung
+    assert patiently(cluster.value, "SELECT count(*) FROM t") == 3000
