@@ -299,16 +299,16 @@ async fn the_leader_gives_a_catalog_or_a_copy_of_the_log_another_name() {
 async fn a_bad_minute_of_the_bucket_costs_no_worker_its_partitions() {
     for salt in 0..6 {
         let mut cluster = Writing::start(&WORKERS).await;
-        let mut requests = 0;
+        let (mut requests, over_at) = (0, Instant::now() + MINUTE);
         // Either some names hang, or some requests do.
         afflict(move |it| {
             requests += 1;
             let (key, part) = if salt % 2 == 0 { (it.path.to_owned(), 16) } else { (requests.to_string(), 4) };
-            if crc32fast::hash(format!("{salt}{key}").as_bytes()).is_multiple_of(part) { HANGS } else { STORED }
+            let is_drawn = crc32fast::hash(format!("{salt}{key}").as_bytes()).is_multiple_of(part);
+            if is_drawn && Instant::now() < over_at { HANGS } else { STORED }
         });
         let seen = cluster.write_for(MINUTE, &WORKERS).await;
-        assert!(seen.left_out.is_empty() && seen.longest_wait < MINUTE, "{seen:?}");
-        afflict(|_| STORED);
+        assert!(seen.left_out.is_empty() && over_at.elapsed() < RESUME, "{seen:?}");
         assert!(cluster.write_for(RESUME, &WORKERS).await.longest_wait < RESUME);
         cluster.assert_whole().await;
     }
