@@ -22,6 +22,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [salted-indexes](salted-indexes.md) | spreading hot keys by the cluster's size, in shared indexes and joins, and again when a key turns hot |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
+| [errors-of-or-joins](errors-of-or-joins.md) | how a view of a join on `OR` meets the rows whose keys fail |
 | [rescans](rescans.md) | when a broadcast join gives way to a partitioned one, and its cached hash tables |
 | [local-indexes](local-indexes.md) | a broadcast join finds its large side's rows through an index on each worker's disk |
 | [busy-small-sides](busy-small-sides.md) | why a new view's broadcast join can't catch up once it has fallen behind; still open |
@@ -88,6 +89,7 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [undecidable](undecidable.md) | what can't be decided |
 | [two-logs](two-logs.md) | two logs on one store |
 | [bucket-faults](bucket-faults.md) | telling damage from an outage, and a dead connection from a narrow link; spares; the way out of a full disk |
+| [commit-deadlines](commit-deadlines.md) | a deadline and a next step for all that a commit waits for |
 | [delete-markers](delete-markers.md) | failover on a versioned bucket, without listing what was deleted |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [health](health.md) | leaving out a worker that answers but can't work, and nobody who is merely slow |
@@ -130,10 +132,13 @@ the words of [the architecture](../ARCHITECTURE.md#words) and of [the internals]
 | [cost-of-an-epoch](cost-of-an-epoch.md) | the profile under 900 views; memos of stored runs, an index of flows, and what a log of bundles would gain |
 | [upkeep-kernels](upkeep-kernels.md) | a later profile under 900 views; casts of numerics, `IN` with texts, and strings with NULLs |
 | [write-ahead-log](write-ahead-log.md) | many views' small changes are stored as one record for each epoch, and become runs every eighth commit |
+| [lost-records](lost-records.md) | what a recovery does without a record of that log |
 | [serving](serving.md) | an application's lookups and batches, beside PostgreSQL |
 | [whole-day](whole-day.md) | 900 views, 40 new ones and faults, rehearsed on eight machines |
 | [rehearsal](rehearsal.md) | the same on 24 machines: second homes that clogged links, relays, handovers that never ended, and a power cut |
 | [day-on-120](day-on-120.md) | the same on 120: one key for all probes, deletions through one gateway, and hot keys whose owners seemed slow |
+| [day-on-120-at-0.33](day-on-120-at-0.33.md) | a second run on 120, in which the leader and an upload hung |
+| [leader-steps](leader-steps.md) | the leader's longest step, at 120 and at 1,000 workers |
 | [day-on-24](day-on-24.md) | Four runs of the whole day on 24 machines, why its faults cost so much, and a cut of power |
 | [day-on-one-machine](day-on-one-machine.md) | the whole day on one machine |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |

@@ -79,6 +79,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A cluster whose commits were always slow refused no new view](slow-commits-passed-for-outages.md)
+- [A cold epoch was charged to views and to quotas](a-cold-epoch-was-charged-to-views.md)
 - [A column got the values, or the NULLs, of its namesake in another case](names-in-another-case.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
 - [A commit's record that outgrew etcd stopped all commits](record-outgrew-etcd.md)
@@ -130,6 +131,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A jump of the leader's clock changed views after a drain](leaders-jump-after-a-drain.md)
 - [A kept search missed spilled rows](search-missed-spilled-rows.md)
+- [A key of `ROLLUP` had numbers in its subtotals](rollup-key-with-an-implicit-cast.md)
 - [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
 - [A large array became NULL by a change of key before an attach](debezium-null-array-in-a-backlog.md)
@@ -293,11 +295,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
+- [A view and its query tested different rows against `now()`](clock-tests-met-other-rows.md)
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
 - [A view didn't return after its hot key was deleted, if a rebuild had been refused before](refused-shadow-never-tried-again.md)
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
+- [A view of a join on `OR` served rows where its query fails](or-join-swallowed-errors.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that failed on a row was shown as healthy](unreadable-view-shown-healthy.md)
@@ -306,15 +310,18 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
 - [A view that turned costly in a flood held a slow machine's epoch for 6 s](costly-view-on-a-slow-machine.md)
 - [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
+- [A view was built without the rows of a record that a recovery couldn't read](unread-record-passed-for-empty.md)
 - [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
+- [A view's reader could test the values of hidden rows](limits-told-of-hidden-rows.md)
 - [A view's reader saw hidden rows in errors](errors-quoted-hidden-rows.md)
 - [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that alone couldn't read an object was left out late](failed-read-looked-into-late.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
+- [A worker that blocked all commits was kept, and its upload had no deadline](a-blocking-worker-was-kept.md)
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
@@ -382,6 +389,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Clocks that were all behind hid a lost tombstone](all-clocks-hid-a-tombstone.md)
 - [Closing a day dropped rows that had been counted](closing-a-day-dropped-late-rows.md)
+- [Commits resumed 13 to 18 s after the bucket was well again](timeouts-outlasted-the-fault.md)
 - [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
@@ -401,13 +409,16 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Each step of a recursion computed a volatile `WITH` query again](volatile-with-query-in-a-recursion.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
+- [Every generation stopped all second homes](a-generation-stopped-all-second-homes.md)
 - [Failover slowed with each day on a versioned bucket](failover-behind-delete-markers.md)
 - [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
 - [Freed memory took a small worker past its `--memory`](freed-memory-stayed-resident.md)
 - [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
+- [From its second execution, a query ignored `LIMIT try_cast($2 AS int)`](kept-plan-ignored-a-limit.md)
 - [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
+- [Geometry, letters and floats at their edges](functions-at-their-edges.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [In a flood, a pause or a `DROP` waited for two data epochs](drop-waited-for-two-epochs.md)
@@ -444,6 +455,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One batch of a query's cross join kept a core beyond `--threads`](long-poll-took-a-core.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
+- [One damaged object cost a recovery for each of its views](recovery-for-each-damaged-view.md)
 - [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One machine's clock hid a lost tombstone](one-clock-hid-a-tombstone.md)
@@ -469,6 +481,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
 - [Refreshing a table that had stopped before a move stopped all tables of its database](stopped-table-was-not-adopted.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
+- [Replacing a view with many readers stalled the leader, and coordinators deposed each other](replacement-with-many-readers.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
@@ -496,12 +509,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
+- [TRUNCATE of a small table with many views stopped all commits](truncate-under-many-views.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Temporary tables outlived a drain, and others saw their names](temporary-tables-outlived-a-drain.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
+- [The alert on staleness cleared while a table fell further behind](alert-cleared-by-a-new-generation.md)
 - [The alert on staleness ended when the leader changed in a stall](alert-ended-with-its-leader.md)
 - [The alert was silent while a followed table lagged](alert-ignored-a-sources-lag.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
@@ -518,6 +533,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
 - [The drill with sources failed once, and its log was lost](a-drill-that-failed-once.md)
+- [The leader of a large cluster spun for ever, and no standby took over](leader-spins-on-slow-links.md)
 - [The leader's wrong clock changed `now()` in views](leaders-clock-changed-views.md)
 - [The ledger refused reads that fitted](ledger-charged-too-much.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
@@ -536,6 +552,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The status gave `57P03` if the store failed just after DDL](status-after-ddl-in-an-outage.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [The token of a replaced table fenced the newer producer](token-of-a-replaced-table.md)
+- [Three collations were not PostgreSQL's](arguments-kept-their-own-collations.md)
 - [Three more corners of types and zones differed from PostgreSQL](names-in-lists-and-zones-after-a-colon.md)
 - [Totals silently lacked the rejected messages of a table without a key](kafka-keyless-rejects.md)
 - [True NULLs blocked a table that was upgraded or attached](debezium-true-nulls-in-older-tables.md)
@@ -549,6 +566,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two sinks with records in different schemas took turns at one table](sinks-took-turns-across-schemas.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)
+- [Under a recursive `UNION`, a view had `1.0` and its query `1.00`](recursive-union-showed-another-look.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Values changed on their way from Parquet into a column](parquet-values-printed-and-parsed.md)
 - [Values leaked through a reject's error, `ADD COLUMN` and `EXPLAIN`](values-leaked-past-grants.md)
@@ -558,6 +576,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Views that fitted at a fast moment overloaded the cluster afterwards](views-admitted-at-a-fast-moment.md)
 - [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
+- [Views with known damage were shown as healthy](damaged-views-shown-healthy.md)
 - [While the log was down, `/metrics` gave a series without a password](metric-without-a-password.md)
 - [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
@@ -594,6 +613,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
+- [`SHOW CREATE` gave a view another function](show-create-called-a-later-function.md)
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
 - [`SlowDown` multiplied deletions, and `InternalError` passed for damage](slow-down-multiplied-deletes.md)
 - [`VERIFY` quoted a rejected value, and `/api/sql` ignored the time zone](verify-quoted-a-reject.md)

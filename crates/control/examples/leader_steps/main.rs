@@ -68,7 +68,7 @@ const STORIES: [Story; 20] = [
     }),
     ("the view that all read is replaced", |cluster| replace(cluster, BASE)),
     ("it fails, and all with it", |cluster| {
-        cluster.report(cluster.members[0], Progress::Impasse(Some(BASE), SqlState::REFUSED.error("too much")))
+        cluster.report(cluster.members[0], Progress::Impasse(vec![BASE], SqlState::REFUSED.error("too much")))
     }),
     ("REFRESH builds them all again", |cluster| cluster.command(Command::Refresh(BASE))),
     ("DROP TABLE CASCADE", |cluster| {

@@ -53,7 +53,7 @@ impl Dataflow {
                 self.swap(&[(view, shadow)], (!keeps_rows).then_some(epoch));
             }
             Definition::Drop(id) => self.remove(id),
-            Definition::Outgrow(ref outgrown) => self.graphs.forget(outgrown.view),
+            Definition::Outgrow(ref outgrown) => self.forget_graph(outgrown.view),
             Definition::Supply(view, index_candidate, _) => self.resupply(view, index_candidate, None),
             Definition::Unseed(view) => {
                 self.host.spending.forget_flows(view);
