@@ -57,6 +57,7 @@ const STORED: Fate = Some(Duration::ZERO);
 const HANGS: Fate = Some(EVER);
 const REFUSED: Fate = None;
 
+type Filter = fn(&Upload) -> bool;
 type Fault = Box<dyn FnMut(Upload) -> Fate>;
 
 thread_local! {
@@ -224,7 +225,7 @@ fn afflict_one_name(is_chosen: impl Fn(&Upload) -> bool + 'static, fate: Fate) {
 
 #[tokio::test(start_paused = true)]
 async fn a_worker_whose_uploads_hang_or_fail_is_left_out_in_time_although_another_has_just_been() {
-    let faults: [(fn(&Upload) -> bool, Fate); 6] = [
+    let faults: [(Filter, Fate); 6] = [
         (|_| true, HANGS),
         (|it| it.bytes > 20_000, HANGS),
         (|it| it.object().is_some(), HANGS),
@@ -258,7 +259,7 @@ async fn workers_that_stop_commits_are_left_out_although_a_third_are_out_already
 
 #[tokio::test(start_paused = true)]
 async fn one_name_of_a_workers_that_the_store_never_takes_costs_one_generation_and_no_worker() {
-    let names: [fn(&Upload) -> bool; 2] = [|it| it.is_of_rows(), |it| it.path.starts_with("spares/")];
+    let names: [Filter; 2] = [|it| it.is_of_rows(), |it| it.path.starts_with("spares/")];
     for workers in [&WORKERS[..], &["a"]] {
         for (is_chosen, fate) in names.into_iter().flat_map(|it| [(it, HANGS), (it, REFUSED)]) {
             let mut cluster = Writing::start(workers).await;
@@ -275,7 +276,7 @@ async fn one_name_of_a_workers_that_the_store_never_takes_costs_one_generation_a
 
 #[tokio::test(start_paused = true)]
 async fn the_leader_gives_a_catalog_or_a_copy_of_the_log_another_name() {
-    let names: [fn(&Upload) -> bool; 2] = [|it| it.object().is_some(), |it| it.path.starts_with("commits/")];
+    let names: [Filter; 2] = [|it| it.object().is_some(), |it| it.path.starts_with("commits/")];
     for (is_chosen, fate) in names.into_iter().flat_map(|it| [(it, HANGS), (it, REFUSED)]) {
         let mut cluster = Writing::start(&WORKERS).await;
         let (before, began) = (cluster.commit().await, Instant::now());
