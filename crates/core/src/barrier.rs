@@ -5,9 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Definition;
+use crate::catalog::{Definition, Outgrown};
 use crate::clock::Uptime;
-use crate::index::IndexCandidate;
 use crate::{Epoch, Error, PeerAddress, RelationId, Result, WorkerIndex};
 
 /// The longest that data epochs may take, one after another, within the five seconds: a change waits for one and runs in the next,
@@ -182,21 +181,6 @@ pub struct Pace {
 
 /// The rows a second that each producer steadily sends, by its table and its name.
 pub type ProducerRates = BTreeMap<(RelationId, String), f64>;
-
-/// A view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outgrown {
-    /// The view.
-    pub view: RelationId,
-    /// The key of its stored rows.
-    pub key: Vec<usize>,
-    /// Whether it is to be [deepened](crate::catalog::View::deepened), and not to go [without broadcasts](crate::catalog::View::without_broadcasts).
-    pub needs_levels: bool,
-    /// The index candidates that it would then have.
-    pub index_candidates: Vec<IndexCandidate>,
-    /// The skews with which those were listed.
-    pub skews: Vec<crate::skew::Skew>,
-}
 
 /// Why a view's part of an epoch was discarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

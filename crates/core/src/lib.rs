@@ -53,10 +53,10 @@ mod identity;
 mod partition;
 
 pub use barrier::{
-    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, MAX_COMMITS_IN_FLIGHT, Outgrown, Overrun, Pace,
+    Allowance, Barrier, BuildProgress, EPOCH_DEADLINE, EpochReport, MAX_COMMITS_IN_FLIGHT, Overrun, Pace,
     ProducerRates, Scanner, Trial,
 };
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Outgrown};
 pub use changes::Changes;
 pub use commit::{
     Addresses, Commit, Extent, LargestWorkers, LastWhole, Member, ObjectName, RowsScanned, SmallestWorkers, Trailing,

@@ -30,7 +30,7 @@ pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
 pub use self::upstream::UpstreamCache;
-pub use self::view::{Cause, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
+pub use self::view::{Cause, Outgrown, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
 use crate::plan::Plan;
@@ -69,7 +69,7 @@ pub enum Definition {
     /// Gives a view without state the plan that this release makes of its query.
     Rebind(RelationId, Arc<Plan>),
     /// Gives a view without state the plan that it has turned out to need during its backfill.
-    Outgrow(crate::Outgrown),
+    Outgrow(Outgrown),
     /// Gives a relation a name that is free. A view that was to replace another has then done so, and a staging one is adopted.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.

@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::seed::Seed;
 use crate::skew::Skew;
 use crate::source::EnumLabel;
-use crate::{Error, Outgrown, RelationId};
+use crate::{Error, RelationId};
 
 /// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -291,6 +291,21 @@ impl View {
             if let Supply::Shared(index) = index_candidate.supply { Some(index) } else { None }
         })
     }
+}
+
+/// A view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgrown {
+    /// The view.
+    pub view: RelationId,
+    /// The key of its stored rows.
+    pub key: Vec<usize>,
+    /// Whether it is to be [deepened](View::deepened), and not to go [without broadcasts](View::without_broadcasts).
+    pub needs_levels: bool,
+    /// The index candidates that it would then have.
+    pub index_candidates: Vec<IndexCandidate>,
+    /// The skews with which those were listed.
+    pub skews: Vec<Skew>,
 }
 
 /// What makes a view a *shadow*: one without a name, in which another is built again.

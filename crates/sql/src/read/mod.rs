@@ -288,6 +288,9 @@ fn translate(error: DataFusionError) -> Error {
             OUT_OF_MEMORY.error("the query needs more memory than reads may use; a materialized view has no such limit")
         }
         // The only files are those that it spills to.
+        DataFusionError::IoError(error) if error.kind() == io::ErrorKind::InvalidData => {
+            SqlState::UNAVAILABLE.error(format!("the query must be run again: {error}"))
+        }
         DataFusionError::IoError(error) => {
             let cause = if error.kind() == io::ErrorKind::Other { "no more room".into() } else { error.to_string() };
             OUT_OF_MEMORY.error(format!("the query outgrew memory, and can't spill to the disk: {cause}"))

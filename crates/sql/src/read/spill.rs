@@ -89,7 +89,7 @@ impl SpillWriter for Writer {
 }
 
 fn damaged() -> io::Error {
-    io::Error::other("a file that it spilled to was damaged")
+    io::Error::new(io::ErrorKind::InvalidData, "a file that it spilled to was damaged")
 }
 
 #[cfg(test)]
@@ -110,7 +110,7 @@ mod tests {
             let read = || file.read_stream().unwrap().map_ok(Vec::from).try_concat();
             assert_eq!(read().await.unwrap(), bytes);
             harm(std::fs::File::options().write(true).open(plain.path().unwrap()).unwrap());
-            assert!(read().await.is_err());
+            assert_eq!(crate::read::translate(read().await.unwrap_err()).state, seamline_core::SqlState::UNAVAILABLE);
         }
     }
 }

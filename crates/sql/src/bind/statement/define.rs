@@ -242,8 +242,12 @@ impl<'a> Binder<'a> {
             };
             values.push((column.name.clone(), Scalar::from(column.var).cast(ty).into()));
         }
-        // Its rows are those of this epoch, whatever becomes of the relations that they are read from.
-        self.binding.take();
+        // Its rows are those of this epoch, whatever becomes of the relations that they are read from. But an isolated
+        // transaction is as of its commit, so there its names must still mean what it has read.
+        let level = (self.context.setting)("transaction_isolation");
+        if !matches!(level.as_deref(), Some("repeatable read" | "serializable")) {
+            self.binding.take();
+        }
         let table = self.table(table.rel, values)?;
         let columns = checked(self.columns_of(&table)?)?;
         let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
