@@ -1,4 +1,4 @@
-# Bugs that have been fixed
+# Bugs
 
 One file for each: how it showed, its cause, the fix and its cost, where else the cause was looked for, and the tests. Older ones are together in
 [bugs.md](../bugs.md), and the open ones are in [the known issues](../../docs/known-issues.md).
@@ -637,3 +637,24 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`truncated_at` brought back the rows of an incremental snapshot](truncated-at-kept-a-snapshot.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
+
+## Open
+
+The [known issues](../../docs/known-issues.md) say what to do about each.
+
+- [A serializable `CREATE TABLE AS` commits an outdated read](serializable-create-table-as.md)
+- [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
+- [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)
+- [One role's `view_cpu_limit` blocks all large writes to a shared table](owners-limit-blocks-writers.md)
+- [`now()` in a recursive term makes a view unreadable for a minute](now-in-a-recursive-term.md)
+- [Bands and as-of joins form all pairs in common spellings](bands-in-other-spellings.md)
+- [`view_cpu_limit` is hardly enforced for rows that SQL writes](owners-limit-misses-statements.md)
+- [`SELECT` and `VERIFY` form all pairs for as-of, band and `OR` joins](reads-form-all-pairs.md)
+- [Three kinds of read get `53200` in place of spilling](reads-that-do-not-spill.md)
+- [A `LIMIT` doesn't end an endless recursion that is joined](endless-recursion-under-a-join.md)
+- [A load into a keyed table is thrown away if a worker leaves at its end](keyed-load-lost-at-its-end.md)
+- [An update of an expired row makes a Debezium table unreadable](update-of-an-expired-row.md)
+- [Damage to what an interrupted backup has copied fails all later backups](damage-in-an-interrupted-backup.md)
+- [A coordinator with a wrong store is ready](ready-with-a-wrong-store.md)
+- [The Helm chart's waits and guards fail in common set-ups](faults-of-the-chart.md)
+- [The documents disagree in some corners](documents-that-disagree.md)

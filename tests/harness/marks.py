@@ -12,9 +12,13 @@ it would without the mark. The block ends the test if the bug shows, so it comes
 """
 
 import contextlib
+import os
 
 import psycopg
 import pytest
+
+#: For a test that takes minutes, or that a crowded machine would upset.
+long_drill = pytest.mark.skipif("LONG_DRILLS" not in os.environ, reason="set LONG_DRILLS")
 
 
 class KnownBug(Exception):

@@ -85,15 +85,15 @@ def test_each_known_issue_has_a_title_and_says_what_to_do():
     assert rows and not [row for row in rows if not re.fullmatch(r"\*\*[^|]+\.\*\* [^|]+ \| [^|]+ \| [^|]+", row)]
 
 
-def test_the_readme_ends_with_at_most_five_issues_the_wrong_answers_first():
+def test_the_readme_ends_with_one_short_line_for_each_open_bug_the_wrong_answers_first():
     last_section = (ROOT / "README.md").read_text().rpartition("\n## ")[2]
     assert last_section.startswith("Known issues")
     assert "(docs/known-issues.md)" in last_section and "(docs/limits.md)" in last_section
-    titles = re.findall(r"^ *- (?:\*\*(.*?)\*\*)?", last_section, re.MULTILINE)
-    assert 1 <= len(titles) <= 5 and all(titles)
-    is_wrong_answer = ["wrong" in title.lower() for title in titles]
-    assert is_wrong_answer == sorted(is_wrong_answer, reverse=True)
-    assert any(is_wrong_answer) == ("wrong-answers" in anchors(ROOT / "docs/known-issues.md"))
+    lines = re.findall(r"^- (.*(?:\n .*)*)", last_section, re.MULTILINE)
+    assert lines and not [line for line in lines if "\n" in line or len(line.split()) > 35]
+    groups = re.findall(r"^\*\*(.*?)\*\*", last_section, re.MULTILINE)
+    assert "Wrong answers" not in groups[1:]
+    assert (groups[0] == "Wrong answers") == ("wrong-answers" in anchors(ROOT / "docs/known-issues.md"))
 
 
 def test_the_architecture_names_code_that_exists():

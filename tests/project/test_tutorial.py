@@ -21,5 +21,5 @@ def test_the_tutorial_shows_what_happens(cluster):
 
 
 def test_the_readme_is_short():
-    """The limit covers its known issues too, of which docs/known-issues.md has the full list."""
-    assert len((ROOT / "README.md").read_text().split()) <= 1200
+    """Up to its known issues, which have a line for each bug that is open."""
+    assert len((ROOT / "README.md").read_text().partition("\n## Known issues")[0].split()) <= 1050
