@@ -656,5 +656,9 @@ The [known issues](../../docs/known-issues.md) say what to do about each.
 - [An update of an expired row makes a Debezium table unreadable](update-of-an-expired-row.md)
 - [Damage to what an interrupted backup has copied fails all later backups](damage-in-an-interrupted-backup.md)
 - [A coordinator with a wrong store is ready](ready-with-a-wrong-store.md)
+- [A dump can't restore a `TABLESAMPLE` view once its table has gained a column](dump-of-a-sample.md)
+- [A dump can't restore a Kafka table whose option names a dropped column](dump-names-a-dropped-column.md)
+- [`SHOW FAILING ROWS` misses a recursion's rows, and repeats others](failing-rows-missed-or-repeated.md)
+- [A view with a reader can be replaced with other columns only so often](replacements-use-up-columns.md)
 - [The Helm chart's waits and guards fail in common set-ups](faults-of-the-chart.md)
 - [The documents disagree in some corners](documents-that-disagree.md)
