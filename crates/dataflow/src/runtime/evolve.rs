@@ -17,6 +17,8 @@ use crate::graph::rows_of;
 impl Dataflow {
     /// Has a relation's graph forgotten, with all that were lowered from it.
     pub(super) fn forget_graph(&mut self, id: RelationId) {
+        // It may have had none, as a queued view hasn't that is given the state of its replacement.
+        self.unlowered.insert(id);
         self.unlowered.extend(self.graphs.forget(id));
     }
 
