@@ -11,4 +11,4 @@ Found by two testers, both models, on 0.33.0.
 
 - **Elsewhere.** An answer with only some snapshots, without `refs`, or without sequence numbers did like harm. A load without the current snapshot made the sink take the table for empty.
 - **Cost.** One more load of the table for each commit. For each batch of expired snapshots, one more request, three loads and two reads of the metadata file.
-- **Tests.** `test_the_limits_of_branches_and_of_the_table_are_kept`, `test_what_is_set_during_a_round_is_kept`, `test_no_file_is_deleted_once_the_table_forbids_it`, `test_no_odd_answer_of_the_catalog_deletes_a_live_file`.
+- **Tests.** `test_the_limits_of_branches_and_of_the_table_are_kept`, `test_what_is_set_during_a_round_is_kept`, `test_a_tag_that_an_expiry_has_met_outlasts_a_crash`, `test_no_file_is_deleted_once_the_table_forbids_it`, `test_no_odd_answer_of_the_catalog_deletes_a_live_file`.

@@ -1,8 +1,10 @@
 """An Iceberg sink deletes nothing that it was asked to keep, whenever that was asked, and all the rest."""
 
+import contextlib
 import json
 import threading
 
+import psycopg
 import pyarrow as pa
 import pytest
 from pyiceberg.schema import Schema
@@ -126,6 +128,30 @@ def test_what_is_set_during_a_round_is_kept(lake):
         update(lake, 2)
         assert lake.table().refs()["main"].min_snapshots_to_keep == limit
     assert len(ids(lake)) == 6 and lake.full_writes() == 1
+
+
+def test_a_tag_that_an_expiry_has_met_outlasts_a_crash(lake):
+    lake.start(rows=10, keep_snapshots=2)
+    update(lake)
+    oldest, crashed = ids(lake)[0], threading.Event()
+    rows = lake.rows(oldest)
+
+    def on_expiry(forward):
+        lake.front.pass_commits()
+        ask(lake, ref("audit", oldest, "tag"))
+        lake.cluster.kill()
+        answer = forward()
+        crashed.set()
+        return answer
+
+    lake.front.on_expiry = on_expiry
+    with contextlib.suppress(psycopg.OperationalError):
+        lake.cluster.sql("UPDATE t SET n = n + 1")
+    assert crashed.wait(PATIENCE_S) and "audit" not in lake.table().refs()
+    lake.cluster.start()
+    update(lake)
+    await_tidy(lake, 3)
+    assert lake.table().refs()["audit"].snapshot_id == oldest and lake.rows(oldest) == rows
 
 
 def test_no_file_is_deleted_once_the_table_forbids_it(lake):

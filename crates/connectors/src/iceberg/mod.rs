@@ -25,7 +25,7 @@ use seamline_core::source_writer::{Batch, Offset};
 use seamline_core::{Position, RelationId, Result, SqlState};
 use seamline_lakehouse::Warehouse;
 use seamline_lakehouse::iceberg::Catalog;
-use seamline_lakehouse::iceberg::write::{Commit, KeyCache, Table, Update};
+use seamline_lakehouse::iceberg::write::{Commit, KeyCache, Table};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -53,8 +53,8 @@ struct Kept {
     keys: Arc<Mutex<KeyCache>>,
     /// One that the catalog hasn't confirmed. It is sent again, so that a catalog which refuses commits gets no pile of files.
     unconfirmed: Option<Arc<Commit>>,
-    /// The last request to the catalog, until it is known to have undone nothing that others did while it was on its way.
-    unreviewed: Option<Update>,
+    /// The [last request](Table::last_request) that is known to have undone nothing that others did while it was on its way.
+    reviewed: Option<String>,
     /// A snapshot's id, and a later position than its own at which the relation had the same rows. Without it, a sink whose relation
     /// has rested for longer than changes are retained would write all rows.
     unchanged: Option<(i64, Position)>,
@@ -119,12 +119,8 @@ impl<'a> Connection<'a> {
 
     /// The table as it is now, once that is this sink's, and the last request has been [reviewed](Self::review).
     async fn load(&mut self) -> Result<Arc<Table>> {
-        loop {
-            let table = Arc::new(self.claim().await?);
-            if !self.review(&table).await? {
-                return Ok(table);
-            }
-        }
+        let table = Arc::new(self.claim().await?);
+        if self.review(&table).await? { self.claim().await.map(Arc::new) } else { Ok(table) }
     }
 
     /// The table as it is now, once that is this sink's.
@@ -172,7 +168,7 @@ impl<'a> Connection<'a> {
             let message = format!("another writer has changed the table \"{}\" during a commit", table.name);
             return Err(SqlState::CONFLICT.error(message));
         };
-        let answer = self.send(commit.update(table)).await?;
+        let answer = table.update(&self.catalog, &commit.request(&table)).await?;
         self.kept.unconfirmed = None;
         self.tidy_up(&answer).await
     }

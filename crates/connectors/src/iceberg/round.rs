@@ -304,7 +304,8 @@ impl<'a> Round<'a> {
     }
 }
 
-/// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged or missing.
+/// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged, missing or out of reach.
 pub fn needs_all_rows(error: &Error) -> bool {
-    error.is_damage() || [NEEDS_ALL_ROWS, SqlState::MISSING, BAD_FILE_FORMAT].contains(&error.state)
+    error.is_damage()
+        || [NEEDS_ALL_ROWS, SqlState::MISSING, SqlState::FORBIDDEN, BAD_FILE_FORMAT].contains(&error.state)
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use seamline_core::Result;
-use seamline_lakehouse::iceberg::write::{Table, Update, garbage};
+use seamline_lakehouse::iceberg::write::{Table, garbage};
 
 use super::ownership::SINK_ID;
 use super::{Connection, blocking};
@@ -16,7 +16,8 @@ const DELETES_AT_ONCE: usize = 500;
 impl Connection<'_> {
     /// Follows a commit, whose `answer` tells whether there may be anything to do.
     pub(super) async fn tidy_up(&mut self, answer: &Table) -> Result<()> {
-        if self.to_expire(answer).is_empty() && self.kept.swept == Some(answer.expired_count()) {
+        let is_tidy = self.to_expire(answer).is_empty() && self.kept.swept == Some(answer.expired_count());
+        if is_tidy && !answer.may_need_repairs() {
             return Ok(());
         }
         let mut table = self.load().await?;
@@ -24,7 +25,7 @@ impl Connection<'_> {
         if !expired.is_empty() {
             let (external, checked) = (self.external.clone(), table.clone());
             blocking(move |_| checked.check_complete(&*external)).await?;
-            self.send(Update::expiring(table, expired)).await?;
+            table.update(&self.catalog, &table.expiring(&expired)).await?;
             table = self.load().await?;
         }
         match self.sweep(table.clone()).await {
@@ -51,28 +52,18 @@ impl Connection<'_> {
         Ok(true)
     }
 
-    /// Returns the catalog's answer. If that shows another change since the request was made, the request is reviewed at once.
-    pub(super) async fn send(&mut self, update: Update) -> Result<Table> {
-        let answer = self.kept.unreviewed.insert(update.clone()).send(&self.catalog).await?;
-        if !update.states_before(&answer).is_empty() {
-            self.load().await?;
-        }
-        Ok(answer)
-    }
-
     /// Puts back what the last request has removed against the wishes of the table's owner. Returns whether that has changed the table.
     pub(super) async fn review(&mut self, table: &Arc<Table>) -> Result<bool> {
-        let Some(update) = self.kept.unreviewed.clone().filter(|update| update.is_in(table)) else { return Ok(false) };
-        let mut repairs = None;
-        if !update.states_before(table).is_empty() {
+        let (last, mut repairs) = (table.last_request().map(String::from), None);
+        if last != self.kept.reviewed && table.may_need_repairs() {
             let (external, table) = (self.external.clone(), table.clone());
-            repairs = blocking(move |_| update.repairs(&*external, &table)).await?;
+            repairs = blocking(move |_| table.repairs(&*external)).await?;
         }
         if let Some(request) = &repairs {
             tracing::info!(table = table.name, "a sink puts back what was set while its request was on its way");
             table.update(&self.catalog, request).await?;
         }
-        self.kept.unreviewed = None;
+        self.kept.reviewed = last;
         Ok(repairs.is_some())
     }
 }

@@ -17,8 +17,9 @@ use seamline_core::cancel::checkpoint;
 use seamline_lakehouse::Storage;
 
 use super::external::{External, File, Listing, Place, UNDEFINED_FILE, key, of_bucket, resolved};
-use super::markers::{DELTA_LOG, HUDI_LOG, HUDI_PARTITION, ICEBERG_METADATA, Markers, folders_of, name_of};
+use super::markers::{DELTA_LOG, HUDI_LOG, HUDI_PARTITION, ICEBERG_METADATA, Markers};
 use super::spark_commits::{Logs, STREAM_LOG, job_of};
+use super::urls::{folders_of, name_of};
 use crate::guard::compute;
 
 /// How many names in a folder are searched for a marker: one page of S3's. Nearly all of Iceberg's files in `metadata/` are one.
@@ -97,9 +98,11 @@ async fn check_objects(
     mut markers: Markers,
 ) -> Result<Logs> {
     let is_file = files[0].url == start;
-    // A stream's files lie in its own folder, or in partitions.
-    let may_be_stream =
-        |folder: &str| start[folder.len() + 1..].rsplit('/').skip(is_file.into()).all(|name| name.contains('='));
+    // A stream's files are named so, and lie in its own folder or in partitions. Either sign is worth a listing.
+    let is_sparks = files.iter().any(|file| name_of(&file.url).starts_with("part-"));
+    let may_be_stream = |folder: &str| {
+        is_sparks || start[folder.len() + 1..].rsplit('/').skip(is_file.into()).all(|name| name.contains('='))
+    };
     let search = async |folder| match search_prefix(bucket, folder, is_file, may_be_stream(folder)).await {
         Ok(urls) => Ok(Some((folder, urls))),
         // The bucket's policy may be narrower than `--external`.

@@ -16,6 +16,7 @@ use parquet::file::metadata::FileMetaData;
 use seamline_core::{Result, SqlState};
 
 use super::spark_commits::Logs;
+use super::urls::{folders_of, name_of};
 
 pub const DELTA_LOG: &str = "_delta_log";
 pub const HUDI_LOG: &str = ".hoodie";
@@ -121,13 +122,4 @@ fn has_uuid(name: &str) -> bool {
     let fits =
         |(at, byte): (usize, &u8)| if [8, 13, 18, 23].contains(&at) { *byte == b'-' } else { byte.is_ascii_hexdigit() };
     name.as_bytes().windows(36).any(|window| window.iter().enumerate().all(fits))
-}
-
-/// The folders that a URL lies in, from the innermost on.
-pub fn folders_of(url: &str) -> impl Iterator<Item = &str> {
-    url.rmatch_indices('/').map(|(at, _)| &url[..at])
-}
-
-pub fn name_of(url: &str) -> &str {
-    url.rsplit_once('/').map_or(url, |(_, name)| name)
 }

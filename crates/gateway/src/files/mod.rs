@@ -27,6 +27,7 @@ mod table;
 mod table_storage;
 mod task;
 mod text;
+mod urls;
 mod warehouse;
 
 pub use self::export::Encoder;

@@ -16,7 +16,7 @@ use seamline_core::{Error, Result, SqlState};
 use seamline_lakehouse::Storage;
 use serde::Deserialize;
 
-use super::markers::{folders_of, name_of};
+use super::urls::{folders_of, name_of};
 
 pub const STREAM_LOG: &str = "_spark_metadata";
 const STARTED: &str = "_started_";

@@ -6,7 +6,6 @@
 //! are in a snapshot of their own, before that one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_core::Result;
@@ -16,7 +15,6 @@ use super::layout::Layout;
 use super::manifests::{self, Entry, File};
 use super::names::{DATA, METADATA, check_stored, random_id};
 use super::table::{MAIN, OPERATION, Reference, Table, TableSnapshot};
-use super::update::{Effect, Update};
 use crate::iceberg::manifest::{ADDED, DELETED, EXISTING};
 use crate::storage::Storage;
 
@@ -121,13 +119,13 @@ impl Commit {
     }
 
     /// The request for a table that it [fits](Self::fits).
-    pub fn update(&self, table: Arc<Table>) -> Update {
+    pub fn request(&self, table: &Table) -> Value {
         let (snapshot_id, mut updates) = (self.snapshots.last().expect("a snapshot").snapshot_id, self.updates.clone());
         updates.extend(self.snapshots.iter().map(|it| table.addition_of(it)));
         // To set a branch is to set its limits too.
         let limits = table.reference(MAIN).map(|it| it.limits.clone()).unwrap_or_default();
         updates.push(Reference { snapshot_id, r#type: "branch".into(), limits }.setting(MAIN));
-        Update::new(table, Effect::Adds(snapshot_id), self.requirements.clone(), updates)
+        table.reviewable(self.requirements.clone(), updates)
     }
 }
 

@@ -111,11 +111,11 @@ impl<'a> Draft<'a> {
     /// Fails if one of its files is missing, or can't be verified.
     pub fn inherit(&mut self) -> Result<()> {
         self.baseline = self.table.current();
-        if self.baseline.is_some_and(|it| checksum_of(&it.manifest_list).is_none()) {
+        if !self.has_checksums() {
             return Err(BAD_FILE_FORMAT.error("its files are of an earlier release, and have no checksums"));
         }
         let entries = self.current_entries()?;
-        check_stored(&*self.warehouse, self.table, DATA, entries.iter().map(|it| (&*it.file.path, it.file.bytes)))?;
+        self.check_stored(&entries)?;
         let paths = HashSet::from_iter(entries.iter().map(|it| &*it.file.path));
         self.cache.retain(|path| paths.contains(path));
         let inherited = |(data, deletes)| Inherited { data, deletes, deleted: None };
@@ -130,7 +130,11 @@ impl<'a> Draft<'a> {
 
     /// Has a new draft name the files of the current snapshot as deleted, for readers of its changes. A draft must have written them.
     pub fn supersede(&mut self) -> Result<()> {
-        self.superseded = self.current_entries()?;
+        let entries = self.current_entries()?;
+        if !self.has_checksums() {
+            self.check_stored(&entries)?;
+        }
+        self.superseded = entries;
         // They may be of other columns.
         self.superseded.iter_mut().for_each(|entry| entry.file.bounds = Default::default());
         Ok(())
@@ -259,6 +263,15 @@ impl<'a> Draft<'a> {
         self.store_queued()?;
         self.stored.clear();
         Ok(commit)
+    }
+
+    /// Whether the current snapshot's files have them. A manifest list that has one names only files that do.
+    fn has_checksums(&self) -> bool {
+        self.table.current().is_none_or(|it| checksum_of(&it.manifest_list).is_some())
+    }
+
+    fn check_stored(&self, entries: &[Entry]) -> Result<()> {
+        check_stored(&*self.warehouse, self.table, DATA, entries.iter().map(|it| (&*it.file.path, it.file.bytes)))
     }
 
     fn current_entries(&self) -> Result<Vec<Entry>> {

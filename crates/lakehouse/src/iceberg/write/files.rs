@@ -1,5 +1,6 @@
 //! Data files and position delete files, to and from Parquet.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch, StringArray};
@@ -100,9 +101,14 @@ pub fn decode(
     let batch_rows = stated.and_then(|it| it.value.as_ref()?.parse().ok()).unwrap_or(MAX_BATCH_ROWS);
     let projection = ProjectionMask::roots(builder.parquet_schema(), columns);
     let batches = builder.with_projection(projection).with_batch_size(batch_rows).build();
-    batches
-        .map_err(|error| damaged(&file.path, error))?
-        .try_for_each(|batch| visit(batch.map_err(|error| damaged(&file.path, error))?))
+    let mut batches = batches.map_err(|error| damaged(&file.path, error))?;
+    // The library panics at some kinds of damage, which a file without a checksum may have.
+    while let Some(batch) =
+        catch_unwind(AssertUnwindSafe(|| batches.next())).map_err(|_| damaged(&file.path, "a page is damaged"))?
+    {
+        visit(batch.map_err(|error| damaged(&file.path, error))?)?;
+    }
+    Ok(())
 }
 
 /// A file that deletes the rows at these `positions` of a data file.

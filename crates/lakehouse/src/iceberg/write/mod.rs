@@ -3,7 +3,7 @@
 //! A [`Draft`] turns a [`Table`]'s current snapshot into new files and a [`Commit`], which the catalog takes only if that snapshot is
 //! still the current one. So a commit can be sent any number of times, by any number of writers, and at most one takes effect.
 //!
-//! A draft keeps the table compact as it goes. An [`Update`] of its own expires old snapshots, and [`garbage`] finds the files that
+//! A draft keeps the table compact as it goes. A [request](Table::expiring) of its own expires old snapshots, and [`garbage`] finds the files that
 //! nothing needs then.
 
 mod commit;
@@ -16,9 +16,9 @@ mod keys;
 mod layout;
 mod manifests;
 mod names;
+mod review;
 mod rows;
 mod table;
-mod update;
 
 pub use self::commit::Commit;
 pub use self::draft::Draft;
@@ -27,4 +27,3 @@ pub use self::keys::{KeyCache, key_hashes};
 pub use self::layout::Layout;
 pub use self::rows::scan;
 pub use self::table::{Table, TableSnapshot};
-pub use self::update::Update;

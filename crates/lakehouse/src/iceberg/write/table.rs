@@ -68,7 +68,7 @@ pub struct Table {
 }
 
 /// One of a [`Table`]'s snapshots.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct TableSnapshot {
     /// Its id.
@@ -88,6 +88,12 @@ pub struct TableSnapshot {
 }
 
 impl TableSnapshot {
+    /// Whether both have the same place in a history, and the same files.
+    fn agrees_with(&self, other: &Self) -> bool {
+        let place = |it: &Self| (it.parent_snapshot_id, it.sequence_number, it.timestamp_ms);
+        place(self) == place(other) && self.manifest_list == other.manifest_list
+    }
+
     /// Whether it has its parent's rows in other files.
     pub(super) fn is_compaction(&self) -> bool {
         self.summary.get(OPERATION).is_some_and(|it| it == REPLACE)
@@ -155,6 +161,7 @@ impl Table {
     }
 
     /// Sends a `CommitTableRequest`, and returns it as the catalog describes it afterwards.
+    /// After an error, the request may have taken effect all the same, or do so later.
     pub async fn update(&self, catalog: &Catalog, request: &Value) -> Result<Self> {
         Self::parse(&self.name, &catalog.update_table(&self.name, request).await?)
     }
@@ -221,11 +228,11 @@ impl Table {
                 let keeps_files = |name: &str| name == "gc.enabled" || name.starts_with(LIMITS_PREFIX);
                 let mut properties = stored.properties.iter().flatten().filter(|(name, _)| keeps_files(name));
                 (&stored.table_uuid, stored.last_sequence_number) == (&self.table_uuid, self.last_sequence_number)
-                    && stored.snapshots().all(|it| self.snapshot(it.snapshot_id) == Some(it))
+                    && stored.snapshots().all(|it| self.snapshot(it.snapshot_id).is_some_and(|own| own.agrees_with(it)))
                     && stored.refs().all(|(name, it)| self.reference(name) == Some(it))
                     && properties.all(|(name, value)| self.property(name) == Some(value))
             }
-            Some(Err(error)) if error.state != SqlState::FORBIDDEN => return Err(error),
+            Some(Err(error)) if ![SqlState::MISSING, SqlState::FORBIDDEN].contains(&error.state) => return Err(error),
             _ => {
                 let logged = self.snapshot_log.iter().flatten().filter_map(|it| it["snapshot-id"].as_i64());
                 self.refs().map(|(_, it)| it.snapshot_id).chain(logged).all(|id| self.snapshot(id).is_some())
