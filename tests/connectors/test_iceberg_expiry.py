@@ -88,12 +88,12 @@ def test_the_limits_of_branches_and_of_the_table_are_kept(lake):
 
 def before_the_next(lake, request, act):
     """Acts once, while such a request of the sink's is on its way. Returns an event for that request's end."""
-    done = threading.Event()
+    done, first = threading.Event(), threading.Lock()
 
     def once(forward=lambda: None, *_):
-        if not done.is_set():
+        if is_first := first.acquire(blocking=False):
             act()
-        answer, is_first = forward(), not done.is_set()
+        answer = forward()
         done.set()
         return UNAVAILABLE if is_first and request == "expiry without an answer" else answer
 

@@ -115,7 +115,18 @@ class Lake:
 
     def needed(self):
         """The names of all snapshots' files."""
-        table, paths = self.table(), set()
+        while True:
+            table = self.table()
+            try:
+                return self._files_of(table)
+            except OSError:
+                # Unless a snapshot has expired meanwhile.
+                if self.table().metadata_location == table.metadata_location:
+                    raise
+
+    @staticmethod
+    def _files_of(table):
+        paths = set()
         for snapshot in table.snapshots():
             paths.add(snapshot.manifest_list)
             for manifest in snapshot.manifests(table.io):
