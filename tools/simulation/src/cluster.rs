@@ -14,11 +14,12 @@ use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
 use seamline_store::{Bucket, Paging, Sizes, Store, WalSizes};
 use tokio::task::JoinHandle;
 
+use crate::audit::stored::may_be_damaged;
 use crate::clients::{HAS_PAGES, LONG_STALL, Session, Task};
 use crate::marks::Mark;
 use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
-use crate::{clock, dice};
+use crate::{charge, clock, dice};
 
 /// How often a file in each running worker's disk cache is damaged.
 const DAMAGE_EVERY: Duration = Duration::from_millis(300);
@@ -150,6 +151,11 @@ impl Cluster {
         self.shape.is_evolving = true;
     }
 
+    /// Has every change to a view go through the WAL, before any node has started.
+    pub fn log_all_views(&mut self) {
+        self.shape.tuning.sizes.wal.min_arrangements = 1;
+    }
+
     /// Gives it four to six workers in two or three zones, and partitions enough for uneven shares, before any node has started.
     pub fn spread_over_zones(&mut self) {
         let (workers, zone_count) = (WORKERS.iter().chain(&MORE_WORKERS), dice::within(2..4));
@@ -249,6 +255,7 @@ impl Cluster {
             second_home_observer: Some(Arc::new(move |generation, partitions| {
                 world.audit().placement.second_home_named(name, generation, partitions)
             })),
+            leader_charge: Some(charge::of(process.node)),
             one_slot_queues: shape.one_slot_queues,
             relays_among_few: self.has_relays(),
             times_small_frames: self.times_small_frames,
@@ -301,7 +308,7 @@ impl Cluster {
                 let error = coordinator.run().await;
                 let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;
                 let is_behind = error.message.contains("rebuild-log") && Mark::LogRestored.count() > 0;
-                assert!(is_garbled || is_behind, "{name} gives up: {error}");
+                assert!(is_garbled || is_behind || error.is_damage() && may_be_damaged(), "{name} gives up: {error}");
             }));
         }
         self.running.insert(name, Running { process, worker, main });

@@ -14,6 +14,7 @@ mod bundles;
 mod checkpoint;
 mod combine;
 mod companions;
+mod damage;
 mod deferral;
 mod definitions;
 mod evolve;
@@ -51,12 +52,14 @@ use seamline_core::{
     Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{Delivery, Exchange};
+use crate::exchange::{Delivery, Exchange, SharingColdTime};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
+use crate::host::cold_time::ColdTime;
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::runtime::background::{Background, give_back, lend};
@@ -84,6 +87,8 @@ pub struct Assignment {
     pub ownership: Ownership,
     /// What to resume from, unless the cluster is new. State and scan positions follow their partitions.
     pub commit: Option<Commit>,
+    /// The views whose state the first barrier is to drop.
+    pub discarded: Vec<RelationId>,
 }
 
 /// An epoch that this worker has run.
@@ -104,11 +109,16 @@ pub struct Dataflow {
     partitions: Vec<Partition>,
     catalog: Catalog,
     graphs: Graphs,
+    /// The relations whose graphs have been forgotten since views were last [lowered again](Self::lower_again).
+    unlowered: BTreeSet<RelationId>,
     state: State,
     /// The commit that it has resumed from.
     start: Epoch,
     /// Until the first epoch, if `state` lacks some partitions for that reason.
     lost_manifest: Option<checkpoint::LostManifest>,
+    /// Until the first epoch. Their arrangements are blank.
+    lost_views: damage::LostViews,
+    survey: Option<damage::Survey>,
     searches: Searches,
     rest: Rest,
     reservations: Reservations,
@@ -122,12 +132,13 @@ pub struct Dataflow {
     topology: Topology,
     stages: Stages,
     views: BTreeMap<RelationId, View>,
-    failed: Option<RelationId>,
+    failed: BTreeSet<RelationId>,
     scheduler: Scheduler,
     /// Whether the last epoch has delivered any stored output of this worker's.
     has_delivered_layers: bool,
     /// See [`EpochReport::joining_time`].
     joining_time: Duration,
+    cold_time: Arc<ColdTime>,
     recent_changes: RecentChanges,
     /// The views that [`Self::idle`] has returned since the last barrier.
     announced: BTreeSet<RelationId>,
@@ -141,11 +152,13 @@ impl Dataflow {
         peers: Arc<dyn Peers>,
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
-        let Assignment { generation, me, workers, ownership, commit } = assignment;
+        let Assignment { generation, me, workers, ownership, commit, discarded } = assignment;
         let ownership = Arc::new(ownership);
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
+        let cold_time = Arc::new(ColdTime::new(host.store.clone()));
+        let peers = Arc::new(SharingColdTime(peers, cold_time.clone()));
         let exchange = Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
         let state =
             State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background);
@@ -153,10 +166,13 @@ impl Dataflow {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
             graphs: Graphs::default(),
+            unlowered: BTreeSet::new(),
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start, &state),
             state,
             start,
             lost_manifest: None,
+            lost_views: BTreeMap::new(),
+            survey: None,
             searches: Searches::default(),
             rest: Rest::default(),
             reservations: Reservations::default(),
@@ -170,9 +186,10 @@ impl Dataflow {
             topology: Topology::default(),
             stages: Stages::default(),
             views: BTreeMap::new(),
-            failed: None,
+            failed: BTreeSet::new(),
             has_delivered_layers: false,
             joining_time: Duration::ZERO,
+            cold_time,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             recent_changes: RecentChanges::default(),
@@ -181,7 +198,7 @@ impl Dataflow {
         };
         RelationId::BUILT_IN.into_iter().for_each(|table| dataflow.create_arrangements(table));
         match commit {
-            Some(commit) => dataflow.resume(&commit).await?,
+            Some(commit) => dataflow.resume(&commit, &discarded).await?,
             None => dataflow.seed(RelationId::UNIT, Vec::new()),
         }
         dataflow.note_unread();
@@ -198,8 +215,10 @@ impl Dataflow {
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         self.lost_manifest.take().map_or(Ok(()), |lost| lost.check_dropped_by(&barrier.definitions))?;
+        self.check_lost_views(&barrier.definitions)?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
+        self.cold_time.begin_epoch();
         self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;
@@ -222,7 +241,8 @@ impl Dataflow {
         let writes_took = began.elapsed();
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
-        let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
+        let cold_time = self.cold_time.read();
+        let timed = Timed { demands: &demands, puts_took, flows_took, cold_time, view_times, stopped: &stopped };
         let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 4 || !barrier.allowance.trial.views.is_empty();
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
@@ -256,9 +276,10 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let mut report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        self.report_damage(&mut report).await?;
         report.view_times = view_times;
         report.upkeep_times = self.pacing.take_upkeep_times(|view| self.scheduler.running_steps(view));
-        (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
+        (report.outgrown, report.failing) = (self.outgrown(barrier.commit), self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
             epoch = barrier.epoch.0,
@@ -281,8 +302,14 @@ impl Dataflow {
 
     /// Keeps backfills going between epochs. Returns the views whose stages a barrier would now end here, each at most once for
     /// each epoch; or an error that ends the generation. It is safe to cancel.
+    ///
+    /// It yields before each pass over the views, so its caller sees a barrier even if some step has always finished by then.
     pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
+        if !self.lost_views.is_empty() {
+            return std::future::pending().await;
+        }
         loop {
+            yield_now().await;
             self.background().advance();
             if let views @ [_, ..] = &self.ending_stages()[..] {
                 self.announced.extend(views);
@@ -314,9 +341,9 @@ impl Dataflow {
         unannounced.filter(|(id, view)| self.scheduler.ends_stage(**id, view, &self.state)).map(|it| *it.0).collect()
     }
 
-    /// After an epoch has failed: the view whose upkeep did, if any.
-    pub fn failed_view(&self) -> Option<RelationId> {
-        self.failed
+    /// After an epoch has failed: the views that have kept it from running, if any.
+    pub fn failed_views(&self) -> Vec<RelationId> {
+        self.failed.iter().copied().collect()
     }
 
     /// The catalog of the last epoch.
@@ -413,7 +440,7 @@ impl Dataflow {
             bulk_readers: self.pacing.bulk_readers(demands),
             puts_took,
             trial: barrier.allowance.trial.clone(),
-            is_cold: !self.recent_changes.is_complete(),
+            cold_time: Some(self.cold_time.clone()),
         };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         budget.reserve(self.pacing.usual_flows_time);
@@ -423,7 +450,7 @@ impl Dataflow {
                 output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
             });
         let joining_began = Instant::now();
-        let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| _ = self.failed.insert(*id));
         self.joining_time = joining_began.elapsed();
         budget.reserve(Duration::ZERO);
         let cause =
@@ -473,6 +500,7 @@ impl Dataflow {
                 None => view.build = None,
             }
         }
+        self.give_up_on(take(&mut *budget.damage.lock()));
         if !stopped.is_empty() {
             self.keep_backlogs(previous);
         }

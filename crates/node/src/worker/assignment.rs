@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,6 +28,7 @@ use super::producers::Producers;
 use super::reporter::Reporter;
 use super::speed::Speedometer;
 use super::store_waits::StoreWaits;
+use super::watchdog::Watchdog;
 use super::{Calls, Shared};
 use crate::network::{Link, Purpose, Sender};
 use crate::{Environment, Hooks};
@@ -59,8 +59,7 @@ pub(super) struct WorkerAssignment {
     pub(super) defined: watch::Sender<Epoch>,
     /// For each table, the last barrier that has altered its columns.
     pub(super) columns_altered: Mutex<BTreeMap<RelationId, Epoch>>,
-    /// The last barrier's [`seamline_core::Allowance::holds_second_homes`].
-    pub(super) holds_second_homes: AtomicBool,
+    pub(super) watchdog: Watchdog,
     pub(super) ended: CancellationToken,
 }
 
@@ -75,7 +74,7 @@ impl WorkerAssignment {
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
             columns_altered: Mutex::default(),
-            holds_second_homes: AtomicBool::new(false),
+            watchdog: Watchdog::default(),
             terms,
             me,
             leader,
@@ -115,6 +114,7 @@ impl WorkerAssignment {
                 _ => {}
             }
         }
+        self.watchdog.barrier_came();
         let _ = self.barriers.send(barrier);
     }
 
@@ -167,8 +167,8 @@ impl WorkerAssignment {
         arriving: Arriving,
     ) -> Result<(Dataflow, Arc<Mesh>)> {
         let mesh = Arc::new(Mesh::connect(self, world, arriving).await?);
-        let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
-        let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
+        let Start { generation, workers, ownership, commit, discarded, .. } = self.terms.clone();
+        let assignment = Assignment { generation, me: self.me, workers, ownership, commit, discarded };
         Ok((Dataflow::open(host.clone(), assignment, mesh.clone(), calls).await?, mesh))
     }
 
@@ -197,7 +197,6 @@ impl WorkerAssignment {
             };
             let _span = self.speedometer.span();
             last = barrier.epoch;
-            self.holds_second_homes.store(barrier.allowance.holds_second_homes, Relaxed);
             if barrier.data_epoch && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
@@ -217,7 +216,7 @@ impl WorkerAssignment {
             let rows_before = host.spending.flow_rows();
             let sealed = dataflow.run_epoch(&barrier, writes).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
-                self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
+                self.leader.report(Progress::Impasse(dataflow.failed_views(), error.clone()));
             }
             let mut sealed = sealed?;
             sealed.report.processor_time = host.foreground.time_per_core().saturating_sub(time_before);
@@ -247,6 +246,7 @@ impl WorkerAssignment {
             if self.me == 0 && barrier.data_epoch {
                 self.leader.report(Progress::Paced(dataflow.pace()));
             }
+            self.watchdog.epoch_ended();
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
                 let (leader, store_waits) = (self.leader.clone(), store_waits.clone());
