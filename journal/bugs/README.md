@@ -96,6 +96,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A copy that a truncation had ended was held against the next one](ended-copy-counted-against-the-next.md)
+- [A damaged spill file was reported as a full disk](damaged-spill-called-full.md)
 - [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
@@ -210,6 +211,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A second producer's overload passed for a flood](second-producer-passed-for-a-flood.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
+- [A serializable `CREATE TABLE AS` missed that its table was swapped](create-table-as-missed-a-swap.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
@@ -543,6 +545,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
+- [The proxy of `seamline chaos` held up nodes that were not cut off](chaos-proxy-held-up-sound-nodes.md)
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
 - [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
