@@ -211,6 +211,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A second producer's overload passed for a flood](second-producer-passed-for-a-flood.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
+- [A serializable `CREATE TABLE AS` committed an outdated read](serializable-create-table-as.md)
 - [A serializable `CREATE TABLE AS` missed that its table was swapped](create-table-as-missed-a-swap.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
@@ -645,7 +646,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 The [known issues](../../docs/known-issues.md) say what to do about each.
 
-- [A serializable `CREATE TABLE AS` commits an outdated read](serializable-create-table-as.md)
 - [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
 - [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)
 - [One role's `view_cpu_limit` blocks all large writes to a shared table](owners-limit-blocks-writers.md)

@@ -5,12 +5,12 @@ import contextlib
 import psycopg
 import pytest
 
-from harness import known_issue, shows_bug
+from harness import in_background, until
 
 SERIALIZABLE = "SET default_transaction_isolation = serializable"
 
 
-@pytest.mark.parametrize("also_writes", [True, pytest.param(False, marks=known_issue("its read is not checked"))])
+@pytest.mark.parametrize("also_writes", [True, False])
 def test_a_create_table_as_is_serializable_with_a_drop_if_exists(launch, also_writes):
     """One transaction fills a cache, and another adds an order and drops the cache.
     In one serial order no cache is left, and in the other a right one."""
@@ -24,5 +24,31 @@ def test_a_create_table_as_is_serializable_with_a_drop_if_exists(launch, also_wr
             cluster.sql(SERIALIZABLE, "INSERT INTO orders VALUES (2); DROP TABLE IF EXISTS cache", worker=1)
             if also_writes:
                 filler.execute("INSERT INTO fills VALUES (1)")
-    with shows_bug(), contextlib.suppress(psycopg.errors.UndefinedTable):
+    with contextlib.suppress(psycopg.errors.UndefinedTable):
         assert cluster.value("SELECT n FROM cache") == 2
+
+
+def test_so_is_one_that_is_sent_alone(launch):
+    cluster = launch(workers=2)
+    cluster.sql("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    fill = "CREATE TABLE cache AS SELECT count(*) AS n FROM orders WHERE pg_sleep(1.5)::text = ''"
+    filling = in_background(cluster.sql, SERIALIZABLE, fill)
+    is_active = "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'CREATE%'"
+    until(lambda: filling.done() or cluster.sql(is_active), "it has begun")
+    cluster.sql(SERIALIZABLE, "INSERT INTO orders VALUES (2); DROP TABLE IF EXISTS cache", worker=1)
+    filling.result()
+    with contextlib.suppress(psycopg.errors.UndefinedTable):
+        assert cluster.value("SELECT n FROM cache") == 2
+
+
+@pytest.mark.parametrize(("level", "table"), [("'repeatable read'", "TABLE"), ("serializable", "TEMP TABLE")])
+def test_a_copy_that_is_temporary_or_only_repeatable_has_no_conflict_with_writers(launch, level, table):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    with cluster.connect() as filler:
+        filler.execute(f"SET default_transaction_isolation = {level}")
+        with filler.pipeline():
+            filler.execute(f"CREATE {table} copied AS SELECT * FROM orders")
+            assert filler.execute("SELECT * FROM copied").fetchall() == [(1,)]
+            cluster.sql("INSERT INTO orders VALUES (2)")
+        assert filler.execute("SELECT * FROM copied").fetchall() == [(1,)]

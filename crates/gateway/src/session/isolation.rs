@@ -64,7 +64,9 @@ impl Session {
         }
         let (queries, writes) = (!statement.relations().is_empty(), statement.changed_table().is_some());
         let is_outside = self.block() == Block::Outside;
-        if !(self.is_in_isolated_string() || is_outside && queries && writes) {
+        let fills_shared_table = matches!(statement, Statement::CreateTableAs(it, _) if it.session_worker.is_none());
+        let needs_check = writes || fills_shared_table && self.transaction().checks_creations();
+        if !(self.is_in_isolated_string() || is_outside && queries && needs_check) {
             return Ok(());
         }
         let is_new_view = builds_a_view(statement, snapshot.catalog());

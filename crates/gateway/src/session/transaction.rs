@@ -146,9 +146,15 @@ impl Transaction {
         BTreeMap::from([("transaction_isolation", isolation), ("transaction_read_only", on_or_off(self.read_only))])
     }
 
-    /// Whether it must be serializable. The two higher levels are treated alike.
+    /// Whether it must be serializable. The two higher levels differ only in [one case](Self::checks_creations).
     pub fn is_isolated(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
+    }
+
+    /// Whether its reads are checked even if it only creates relations. Others may have acted on the absence of those since
+    /// it read, as by `DROP TABLE IF EXISTS`. `REPEATABLE READ` allows that, so it can copy a table that never stops changing.
+    pub fn checks_creations(&self) -> bool {
+        self.isolation == "serializable"
     }
 
     pub fn set_mode(&mut self, TransactionMode { read_only, isolation }: TransactionMode) -> Result<()> {

@@ -171,11 +171,17 @@ impl Session {
     }
 
     /// The transaction that only checks what an isolated one has read. One that has read one epoch, and changes nothing that
-    /// others could have seen, might as well have run then.
+    /// others could have seen or [missed](crate::session::transaction::Transaction::checks_creations), might as well have run then.
     async fn checks_of_reads(&mut self, held: &mut Held, committed: &Arc<Catalog>) -> Result<Transaction> {
         let Some(reads) = held.reads.take() else { return Ok(Transaction::default()) };
         let catalog = held.catalog(committed).await?;
-        if reads.is_of_one_epoch() && !committed.iter().any(|(id, _)| held.touches(committed, &catalog, id)) {
+        let is_private = |(_, change): &(usize, Change)| match change {
+            Change::Write(_) => true,
+            Change::Command(command) | Change::CreateView(command) => self.temporary.is_created_by(command),
+        };
+        let may_have_been_missed = !held.changes.iter().all(is_private) && self.transaction().checks_creations();
+        let touches = committed.iter().any(|(id, _)| held.touches(committed, &catalog, id));
+        if reads.is_of_one_epoch() && !may_have_been_missed && !touches {
             return Ok(Transaction::default());
         }
         let (reads, binding) = self.evaluate(async { Ok(reads.into_checks().await) }).await?;
