@@ -188,6 +188,23 @@ def test_a_repeat_may_have_any_form_that_its_columns_take(cluster):
         assert cluster.sql(f"SELECT * FROM {table}") == [(1,)]
 
 
+def test_the_same_batch_is_a_repeat_whatever_type_its_column_has_now(cluster):
+    retypings = [
+        ("uuid", "text", str(ID)),
+        ("text", "interval", "1 hour"),
+        ("numeric(5, 2)", "numeric", Decimal("1.505")),
+    ]
+    for number, (old, new, value) in enumerate(retypings):
+        table = f"t{number}"
+        cluster.sql(f"CREATE TABLE {table} (id bigint, x {old})")
+        send(cluster, 1, {"id": [1], "x": [value]}, table)
+        cluster.sql(f"ALTER TABLE {table} DROP COLUMN x, ADD COLUMN x {new}")
+        send(cluster, 1, {"id": [1], "x": [value]}, table)
+        with refusal("other rows"):
+            send(cluster, 1, {"id": [2], "x": [value]}, table)
+        assert cluster.sql(f"SELECT id FROM {table}") == [(1,)]
+
+
 def test_a_batch_from_before_the_digests_went_by_type_can_be_repeated(launch):
     batch = {f"x{number}": forms[0] for number, (forms, _) in enumerate(FORMS.values())}
     with release_of_format_33():

@@ -311,6 +311,10 @@ pub const MAX_UNACKNOWLEDGED: usize = 1 << 18;
 /// A hash of a batch's values, as its producer sent them.
 pub type Digest = std::num::NonZeroU64;
 
+/// The half of a [`Digest`] that depends on the batch alone, and so matches whatever has become of its table's columns.
+/// The other half goes by their types, and so matches a time that comes as text in place of a number.
+pub const BY_FORM: u64 = u32::MAX as u64;
+
 /// A sequence of a bulk load's rows, which one worker at a time writes, and how far that has come.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LoadPart {
@@ -333,6 +337,14 @@ pub struct StreamBatch {
     pub digest: Digest,
     /// What a release before format 34 has stored in its place, if it has applied the same batch in the same Arrow types.
     pub digest_as_sent: Digest,
+}
+
+impl StreamBatch {
+    /// Whether it has the values of the batch whose digest is `applied`.
+    pub fn repeats(&self, applied: Digest) -> bool {
+        let differing = applied.get() ^ self.digest.get();
+        differing & BY_FORM == 0 || differing & !BY_FORM == 0 || applied == self.digest_as_sent
+    }
 }
 
 /// One stream of batches into a table.

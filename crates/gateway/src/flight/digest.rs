@@ -1,8 +1,8 @@
 //! The digest of a batch, by which a repeat is told from other rows under the same offset.
 //!
 //! It covers the values as the producer sent them, so `ALTER TABLE` doesn't change it. Nor does their layout: the order
-//! of the columns, the width of a number, the encoding of text, or what lies beneath a NULL. A time, a UUID, an interval or a decimal
-//! counts as its column's type reads it, even once that column has been dropped.
+//! of the columns, the width of a number, the encoding of text, or what lies beneath a NULL. In one half of the digest, a time, a UUID,
+//! an interval or a decimal counts as its column's type reads it, even once that column has been dropped.
 //!
 //! Digests are stored, so every release must compute the same ones. XXH3 is frozen, and a test pins the rest.
 
@@ -13,18 +13,34 @@ use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::{cast, filter, is_not_null};
 use arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit, ToByteSlice};
 use seamline_core::Result;
-use seamline_core::cluster::Digest;
-use xxhash_rust::xxh3::Xxh3Default;
+use seamline_core::cluster::{BY_FORM, Digest};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use super::mapping::{DELETE, Respelt};
 
-/// The digest of a batch with these columns `respelt`; and that of the batch as it was sent, which formats before 34 have.
+/// The [digests](seamline_core::cluster::StreamBatch) of a batch that has these columns `respelt` by their types.
 /// It must have been found to be of an acceptable size once unpacked.
 pub fn digests(batch: &RecordBatch, respelt: Respelt) -> Result<(Digest, Digest)> {
     let (as_sent, mut columns) = (digest(batch, batch.columns())?, batch.columns().to_vec());
     respelt.into_iter().for_each(|(place, values)| columns[place] = values);
     let is_as_sent = columns.iter().zip(batch.columns()).all(|(one, other)| Arc::ptr_eq(one, other));
-    Ok((if is_as_sent { as_sent } else { digest(batch, &columns)? }, as_sent))
+    let by_types = if is_as_sent { as_sent } else { digest(batch, &columns)? };
+    let units = batch.schema_ref().fields().iter().filter_map(|it| Some((it.name(), unit(it.data_type())?)));
+    let by_form = units.fold(as_sent.get(), |all, (name, unit)| all ^ xxh3_64_with_seed(name.as_bytes(), unit));
+    let halves = by_types.get() & !BY_FORM | by_form & BY_FORM;
+    Ok((Digest::new(halves).unwrap_or(Digest::MIN), as_sent))
+}
+
+/// A number for the unit of a type whose values are hashed without it.
+fn unit(ty: &DataType) -> Option<u64> {
+    match ty {
+        DataType::Time32(TimeUnit::Second) | DataType::Duration(TimeUnit::Second) => Some(0),
+        DataType::Time32(_) | DataType::Duration(TimeUnit::Millisecond) => Some(1),
+        DataType::Duration(TimeUnit::Microsecond) => Some(2),
+        DataType::Duration(TimeUnit::Nanosecond) => Some(3),
+        DataType::List(element) => unit(element.data_type()),
+        _ => None,
+    }
 }
 
 /// That of a batch with these `columns` in place of its own.

@@ -476,21 +476,21 @@ impl Producer for AtHome {
 }
 
 impl AtHome {
-    async fn check_and_admit(&mut self, offset: u64, batch: StreamBatch) -> Result<Acknowledgement> {
-        let StreamBatch { mut put, digest, digest_as_sent } = batch;
-        let mut binding = std::mem::take(&mut put.binding);
+    async fn check_and_admit(&mut self, offset: u64, mut batch: StreamBatch) -> Result<Acknowledgement> {
+        let (mut binding, table) = (std::mem::take(&mut batch.put.binding), batch.put.table);
         let catalog = self.check(&binding)?.clone().expect("an open stream has set it");
         if self.token == Token::None {
             self.check_new_name().await?;
         }
         // Its client may have been granted `UPDATE` since it opened the stream.
         let client = binding.client().filter(|_| binding.only_adds());
-        let to_insert = client.map(|it| Binding::to_insert(it, &catalog, put.table)).transpose()?.unwrap_or_default();
-        let table_if_only_adding = catalog.get(put.table).filter(|_| to_insert.only_adds());
+        let to_insert = client.map(|it| Binding::to_insert(it, &catalog, table)).transpose()?.unwrap_or_default();
+        let table_if_only_adding = catalog.get(table).filter(|_| to_insert.only_adds());
         binding.merge(to_insert);
         // Only this stream can move it, until it is fenced.
         let next = self.own_offset(&mut self.assignment.producers.positions.lock())?.last + 1;
         if offset == next {
+            let StreamBatch { mut put, digest, .. } = batch;
             if self.assignment.terms.suspects_damage {
                 self.snapshots.try_put(&put).await?;
             }
@@ -507,13 +507,11 @@ impl AtHome {
             "a gap"
         } else if !self.turn_to_page_of(offset).await? {
             "a batch that is too old to be told from a repeat"
-        } else if digests::digest_of(&self.page, offset)
-            .is_some_and(|applied| ![digest, digest_as_sent].contains(&applied))
-        {
+        } else if digests::digest_of(&self.page, offset).is_some_and(|applied| !batch.repeats(applied)) {
             "other rows have been applied under this offset"
         } else {
             // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
-            return self.admit(Put::new(put.table, put.rows.slice(0, 0)), binding, None).await;
+            return self.admit(Put::new(table, batch.put.rows.slice(0, 0)), binding, None).await;
         };
         let reason = format!("{fault}: producer \"{}\" sent offset {offset}, but its next is {next}", self.key.1);
         Err(SqlState::INVALID_ARGUMENT.error(reason))

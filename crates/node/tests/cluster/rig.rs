@@ -266,7 +266,7 @@ pub fn row(n: i64) -> Put {
 }
 
 pub fn batch(n: i64) -> StreamBatch {
-    let digest = (n as u64).try_into().unwrap();
+    let digest = ((n as u64) << 32 | n as u64).try_into().unwrap();
     StreamBatch { put: row(n), digest, digest_as_sent: digest }
 }
 

@@ -90,8 +90,8 @@ impl Session {
                     panic!("other rows under offset {offset} of producer {index} are acknowledged");
                 }
             }
-            // The ledger has one batch for each offset, so that will do for its digest.
-            let digest = Digest::new(offset as u64).expect("offsets start at 1");
+            // The ledger has one batch for each offset, so that will do for both halves of its digest.
+            let digest = Digest::new((offset as u64) << 32 | offset as u64).expect("offsets start at 1");
             let acknowledgement =
                 match producer.send(offset as u64, StreamBatch { put, digest, digest_as_sent: digest }).await {
                     Err(error) if error.state == SqlState::FENCED => {
