@@ -5,4 +5,5 @@
 - **Cause.** A field that goes to a column in any case is never noted as unread. The rule that another column's exact name is not a match was written only for Parquet.
 - **Fix.** An added column is withheld if another column, present or dropped, has its name in another case; the upgrade withholds those that exist. So is one that is no longer ignored. Parquet, JSON, folders and headers all follow the one rule for names.
 - **Cost.** Such a column is withheld even if no message had its field. `REFRESH TABLE` or `partial_columns` ends that.
+- **Left as it is.** The fix's tester, a model, noted that `t` keeps what it has read of a field `T` after `ADD COLUMN "T"`. Those were its right values when they were read, and withholding them would let `ADD COLUMN` make existing views unreadable. `"T"` is withheld, and its remedy, `REFRESH TABLE`, reads both anew.
 - **Tests.** `tests/connectors/test_withheld_columns.py`, `tests/loading/test_namesakes.py`.

@@ -7,7 +7,7 @@ from decimal import Decimal
 import pytest
 
 from harness import patiently, refused
-from harness.debezium import MICROSECONDS, MONEY, NOON_MS, TEXT, Debezium, cents
+from harness.debezium import KEEPS_NULLS, MICROSECONDS, MONEY, NOON_MS, TEXT, Debezium, cents
 from harness.kafka import Topic
 
 from .test_avro import framed, logical, record
@@ -43,6 +43,9 @@ WIDENED = {
     "date": (MICROSECONDS, MIDNIGHT_US, MIDNIGHT_US + 60_000_000),
     "timestamp(3)": (MICROSECONDS, MIDNIGHT_US + 1000, MIDNIGHT_US + 1),
     "real": ({"type": "double"}, 0.1, 16777217.0),
+    "float4": (MONEY, cents(1999), cents(1677721701)),
+    "float8": (MONEY, cents(123456789012345), cents(12345678901234567891)),
+    "double precision": ({"type": "int64"}, 2**60, 2**53 + 1),
 }
 
 
@@ -53,6 +56,17 @@ def test_no_value_of_a_column_that_was_widened_upstream_is_rounded(launch, mock,
     topic.send(events.insert(id=1, v=fits))
     assert len(topic.rows()) == 1
     topic.send(events.insert(id=2, v=too_fine))
+    with refused("22000", "would round"):
+        topic.rows()
+
+
+def test_nor_is_a_float_without_a_schema(launch, mock):
+    topic = Topic(launch(workers=1), mock, format="debezium-json", **KEEPS_NULLS)
+    topic.follow("id int PRIMARY KEY, v real")
+    events, floats = Debezium(schemas=False, v=TEXT), [0.1, 0.0, -1.17549435e-38, 3.4028235e38, 16777216.0]
+    topic.send(*(events.insert(id=id, v=value) for id, value in enumerate(floats)))
+    assert len(topic.rows()) == len(floats)
+    topic.send(events.insert(id=9, v=16777217.0))
     with refused("22000", "would round"):
         topic.rows()
 

@@ -29,9 +29,7 @@ impl Conversion<'_> {
         let text = self.decode(ty, value)?;
         // The fewest digits of a narrow float are what its writer has meant.
         match self.would_round(ty, if self.logical == Logical::Float { value } else { &text }) {
-            true => Err(format!(
-                "its column would round {text}. Widen the column, or create the table with the type that it has upstream"
-            )),
+            true => Err(format!("its column would round {text}. Create the table with the type that it has upstream")),
             false => Ok(text),
         }
     }
@@ -45,9 +43,12 @@ impl Conversion<'_> {
         match (ty, self.column.precision) {
             _ if !self.is_debezium && self.logical == Logical::Unknown => false,
             (Type::Decimal { scale, .. }, _) => exceeds_scale(text, scale.into()),
-            (Type::Real, _) if self.logical == Logical::Plain => text.parse::<f64>().is_ok_and(|wide| {
-                let narrow = wide as f32;
-                wide.is_finite() && f64::from(narrow) != wide && narrow.to_string().parse() != Ok(wide)
+            (Type::Real | Type::Double, _) => text.parse::<f64>().is_ok_and(|wide| {
+                let stored = if ty == Type::Real { text.parse::<f32>().map_or(wide, f64::from) } else { wide };
+                let is_decimal = matches!(self.logical, Logical::Decimal(_) | Logical::VariableScale);
+                let was_float = !is_decimal && text.contains(['.', 'e', 'E']);
+                let is_kept = self.logical == Logical::Float || was_float && stored == wide || has_digits(stored, text);
+                wide.is_finite() && !is_kept
             }),
             // Other producers' timestamps may be meant for a date.
             _ if !self.is_debezium => false,
@@ -223,6 +224,18 @@ impl Conversion<'_> {
             }
         }
     }
+}
+
+/// Whether a `float` gives the significant digits of `text`, if it is printed with as many.
+fn has_digits(float: f64, text: &str) -> bool {
+    let digits = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        String::from_iter(mantissa.chars().filter(char::is_ascii_digit)).trim_matches('0').to_owned()
+    };
+    let wanted = digits(text);
+    // No float has more digits than this.
+    let after_point = wanted.len().clamp(1, 800) - 1;
+    digits(&format!("{float:.after_point$e}")) == wanted
 }
 
 fn is_number(ty: Type) -> bool {
