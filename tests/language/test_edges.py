@@ -190,3 +190,33 @@ def test_show_create_keeps_a_built_in_function_in_a_body(cluster):
         cluster.sql("SELECT pg_input_is_valid('1', 'int')")
     statement = cluster.value("SHOW CREATE FUNCTION is_number")
     assert cluster.sql("DROP FUNCTION is_number", statement, "SELECT is_number('1')") == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "signature, call, is_refused",
+    [
+        ("sqrt(a int)", "sqrt(i)", False),
+        ("sqrt(a bigint)", "sqrt(i)", False),
+        ("lower(a varchar)", "lower(v)", False),
+        ("abs(a int)", "abs(i)", False),
+        ("to_char(a date, b text DEFAULT '')", "to_char(d, 'YY')", False),
+        ("approx_count_distinct(a int)", "approx_count_distinct(i)", False),
+        ("count(a text)", "count(i)", False),
+        ("concat(a int, b int)", "concat(i, i)", True),
+        ("count(a int)", "count(i)", True),
+    ],
+)
+def test_a_users_function_comes_before_a_built_in_one_that_fits_worse(oracle, signature, call, is_refused):
+    query = f"SELECT {call} AS result FROM t"
+    oracle.run("CREATE TABLE t (i int, v varchar(5), d date)", "INSERT INTO t VALUES (4, 'Ab', '2020-01-01')")
+    before = oracle.cluster.sql(f"CREATE VIEW earlier AS {query}", "SELECT * FROM earlier")
+    oracle.run(f"CREATE FUNCTION {signature} RETURNS int RETURN -1")
+    if is_refused:
+        with refused("42725", "pg_catalog"):
+            oracle.cluster.sql(query)
+        assert oracle.cluster.value(f"SELECT public.{call} FROM t") == -1
+    else:
+        oracle.same_as_read_and_view(query)
+    statement = oracle.cluster.value("SHOW CREATE VIEW earlier")
+    assert oracle.cluster.sql("SELECT * FROM earlier") == before
+    assert oracle.cluster.sql("DROP VIEW earlier", statement, "SELECT * FROM earlier") == before

@@ -6,10 +6,9 @@ use std::collections::BTreeSet;
 
 use super::{Catalog, Noun, Relation, Sql, View, stored_calls, template_calls};
 use crate::RelationId;
-use crate::access::Securable;
+use crate::access::{Principal, Securable};
 use crate::expr::Expr;
 use crate::plan::Plan;
-use crate::rights::Rights;
 use crate::source::UpstreamTypes;
 
 /// How a followed column of `xml` has its type.
@@ -161,15 +160,17 @@ impl<'a> Suspect<'a> {
     }
 
     /// Its plan let a test reach the rows that a plain view hides from the test's author, where it could fail or exhaust the memory.
+    /// Any author counts who has no built-in role and doesn't own those tables.
     fn has_a_restricted_reader(&self, catalog: &Catalog, id: RelationId) -> bool {
         let is_plain_view = |id: RelationId| catalog.get(id).is_some_and(|it| it.noun() == Noun::PlainView);
+        let owner = |id: RelationId| catalog.acl(&Securable::Relation(id)).owner.clone();
         let inlined = self.named.iter().filter_map(|it| Some((catalog.find(&it.name)?.0, it.sql()?)));
         let mut readers = inlined.filter(|(_, sql)| !sql.is_materialized).chain([(id, &self.view.sql)]);
         readers.any(|(reader, sql)| {
-            let rights = Rights::of(catalog, catalog.acl(&Securable::Relation(reader)).owner.clone());
+            let roles = catalog.roles_of(&owner(reader), true);
             sql.references.iter().any(|it| is_plain_view(it.relation))
-                && rights.role.is_none()
-                && self.view.plan.upstream().into_iter().any(|scanned| !rights.may_select(scanned))
+                && !roles.iter().any(|it| matches!(it, Principal::BuiltIn(_)))
+                && self.view.plan.upstream().into_iter().any(|scanned| !roles.contains(&owner(scanned)))
         })
     }
 

@@ -36,7 +36,6 @@ use sqlparser::tokenizer::Location;
 
 use self::columns::Name;
 use self::expr::coerce::Value;
-pub use self::expr::function::yields_to_users;
 use self::expr::subquery::Subquery;
 use self::expr::zone::Zones;
 use self::query::group::Key;

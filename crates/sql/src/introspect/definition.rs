@@ -2,7 +2,7 @@
 //!
 //! These texts are only shown. A stored definition is bound as it was written, so no slip here can change what it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
 use seamline_core::catalog::name::{PUBLIC, split, with_suffix};
@@ -12,7 +12,6 @@ use seamline_core::{Catalog, RelationId};
 use sqlparser::ast::{Expr, SetExpr, Spanned, visit_expressions, visit_relations};
 use sqlparser::tokenizer::{Span, Token};
 
-use crate::bind::yields_to_users;
 use crate::parse::{
     Edits, FunctionBody, fold, offset, print, quote, quote_qualified, quote_relation, quote_string, reparse, tokenize,
 };
@@ -158,7 +157,12 @@ fn rename(
 
 /// Adds the `edits` that keep a user's function from taking the place of a built-in one that the text calls.
 fn qualify_built_ins(sql: &Sql, catalog: &Catalog, edits: &mut Edits) {
-    let mut names = Vec::new();
+    let functions = catalog.iter().filter(|(_, it)| it.noun() == Noun::Function);
+    let taken = BTreeSet::from_iter(functions.filter_map(|(_, it)| split(&it.name).1.strip_suffix("()")));
+    if taken.is_empty() {
+        return;
+    }
+    let (tokens, mut names) = (tokenize(&sql.text).unwrap_or_default(), Vec::new());
     let mut note_call = |expr: &Expr| {
         names.extend(if let Expr::Function(call) = expr { Some(call.name.clone()) } else { None });
         ControlFlow::<()>::Continue(())
@@ -177,14 +181,12 @@ fn qualify_built_ins(sql: &Sql, catalog: &Catalog, edits: &mut Edits) {
         let at = offset(&sql.text, written.span().start)..offset(&sql.text, written.span().end);
         let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident().map(fold)));
         let name = match &parts[..] {
-            [name] if yields_to_users(name) => name,
+            [name] => name,
             [.., schema, name] if schema == PUBLIC => name,
             _ => continue,
         };
-        let is_taken =
-            || catalog.iter().any(|(_, it)| it.noun() == Noun::Function && split(&it.name).1 == format!("{name}()"));
-        let is_call = sql.text[at.end..].trim_start().starts_with(['(', '/', '-']);
-        if is_call && sql.references.iter().all(|it| it.at.start != at.start) && is_taken() {
+        let is_call = || tokens.iter().find(|it| it.span.start >= written.span().end).is_some_and(|it| it.token == Token::LParen);
+        if sql.references.iter().all(|it| it.at.start != at.start) && taken.contains(name.as_str()) && is_call() {
             edits.replace(&at, format!("pg_catalog.{}", quote(name)));
         }
     }

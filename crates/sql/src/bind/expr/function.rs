@@ -8,6 +8,7 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Location;
 
+use super::aggregate::ARGUMENTS;
 use super::aggregate::is_aggregate;
 use super::call::{Call, arguments};
 use super::catalog::is_of_catalog;
@@ -32,8 +33,9 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// Whether a user's function comes before the built-in one of this name. In PostgreSQL 15 such a call can mean only the user's.
-pub fn yields_to_users(name: &str) -> bool {
-    let names = "arg_max arg_min bit_and bit_or bit_xor earth_distance json_value max_by min_by pg_input_is_valid";
+fn yields_to_users(name: &str) -> bool {
+    let names = "approx_count_distinct arg_max arg_min bit_and bit_or bit_xor earth_distance json_value max_by min_by \
+        pg_input_is_valid";
     names.split(' ').any(|it| it == name)
 }
 
@@ -65,11 +67,7 @@ impl Binder<'_> {
     /// Whether a call with a name that [`yields_to_users`] has as many arguments as a user's function of that name takes.
     fn means_users(&self, name: &str, call: &ast::Function) -> Result<bool> {
         let FunctionArguments::List(list) = &call.args else { return Ok(false) };
-        if self.is_stored || call.over.is_some() || !yields_to_users(name) {
-            return Ok(false);
-        }
-        let left_out = self.find_function(&call.name)?.and_then(|(_, it)| it.columns.get(list.args.len()..));
-        Ok(left_out.is_some_and(|rest| rest.iter().all(|it| it.default.is_some())))
+        Ok(call.over.is_none() && yields_to_users(name) && self.rival(&call.name, list.args.len())?.is_some())
     }
 
     /// A function's name, with its schema unless a built-in one may be meant; and where it is written.
@@ -150,7 +148,14 @@ impl Binder<'_> {
             None if is_ordered_set(name) => self.ordered_set(&call, &function.within_group),
             Some(over) if is_aggregate(name) || is_window_function(name) => self.window_function(&call, over),
             None if name == "grouping" => self.grouping_bits(&call),
-            None if is_aggregate(name) => self.aggregate(&call),
+            None if is_aggregate(name) => {
+                let is_plain = !call.distinct && call.filter.is_none() && call.order.is_empty();
+                if is_plain && self.rival(&function.name, call.arguments.len())?.is_some() {
+                    let arguments = self.within(ARGUMENTS, |binder| binder.exprs(call.arguments.iter().copied()))?;
+                    self.check_has_no_rival(&function.name, name, &arguments)?;
+                }
+                self.aggregate(&call)
+            }
             None if is_window_function(name) => {
                 Err(wrong_kind.error(format!("window function {name} requires an OVER clause")))
             }
@@ -170,7 +175,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Calls the built-in function with this `name`, or if none fits, a user's.
+    /// Calls the built-in function with this `name`; or a user's, if that fits better or alone.
     pub(in crate::bind) fn any_function(
         &mut self,
         written: &ast::ObjectName,
@@ -178,12 +183,15 @@ impl Binder<'_> {
         arguments: Vec<Value>,
     ) -> Result<Scalar> {
         match self.plain_function(name, arguments.clone()) {
+            _ if self.prefers_users(written, name, &arguments)? => {
+                Ok(self.inline_function(written, arguments)?.expect("it has been found"))
+            }
             Err(error)
                 if error.state == UNDEFINED_FUNCTION || error.state == SqlState::NOT_SUPPORTED && is_missing(name) =>
             {
                 self.inline_function(written, arguments)?.ok_or(error)
             }
-            built_in => built_in,
+            built_in => self.check_has_no_rival(written, name, &arguments).and(built_in),
         }
     }
 

@@ -1,6 +1,7 @@
 //! PostgreSQL's way of choosing among the functions of one name.
 
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
+use sqlparser::ast::ObjectName;
 
 use super::coerce::{Family, Value, is_implicit, rank};
 use super::library::signatures;
@@ -116,7 +117,48 @@ fn best(mut candidates: Vec<Signature>, given: &[Option<Type>], is_operator: boo
     candidates
 }
 
+/// The error of a call that may mean a built-in function or a user's.
+fn not_unique(name: &str, arguments: &[Value]) -> Error {
+    let call = describe(name, arguments);
+    AMBIGUOUS_FUNCTION.error(format!("{call} is not unique: write pg_catalog.{name}, or the schema of your own function"))
+}
+
 impl Binder<'_> {
+    /// The types that a user's function with this name takes for so many arguments, if a client's call could mean it.
+    pub(super) fn rival(&self, written: &ObjectName, count: usize) -> Result<Option<Vec<Type>>> {
+        let found = if self.is_stored { None } else { self.find_function(written)? };
+        let parameters = found.and_then(|(_, function)| function.columns.split_at_checked(count));
+        let given = parameters.filter(|(_, rest)| rest.iter().all(|it| it.default.is_some())).map(|(given, _)| given);
+        Ok(given.map(|given| given.iter().map(Type::of).collect()))
+    }
+
+    /// Whether a user's function fits these `arguments` better than each built-in one of its `name`.
+    pub(super) fn prefers_users(&self, written: &ObjectName, name: &str, arguments: &[Value]) -> Result<bool> {
+        let Some(takes) = self.rival(written, arguments.len())? else { return Ok(false) };
+        let mut candidates = signatures(name);
+        if candidates.is_empty() || candidates.iter().any(|it| it.takes == takes) {
+            return Ok(false);
+        }
+        candidates.push(Signature::missing(&takes));
+        let given = Vec::from_iter(arguments.iter().map(|value| value.ty().map(Type::unbounded)));
+        match &best(candidates, &given, false)[..] {
+            [only] => Ok(only.takes == takes),
+            tied if tied.iter().any(|it| it.takes == takes) => Err(not_unique(name, arguments)),
+            _ => Ok(false),
+        }
+    }
+
+    /// Fails if a user's function takes just these `arguments`, beside a built-in one that has no list of signatures to compare it with.
+    pub(super) fn check_has_no_rival(&self, written: &ObjectName, name: &str, arguments: &[Value]) -> Result<()> {
+        let fits = |(value, ty): (&Value, Type)| value.ty().map_or(ty == Type::Text, |own| own.unbounded() == ty);
+        match self.rival(written, arguments.len())? {
+            Some(takes) if signatures(name).is_empty() && arguments.iter().zip(takes).all(fits) => {
+                Err(not_unique(name, arguments))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Calls the function or operator of this name that fits best.
     pub(in crate::bind) fn resolve(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
         let given = Vec::from_iter(arguments.iter().map(|value| value.ty().map(Type::unbounded)));
