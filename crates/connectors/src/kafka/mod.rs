@@ -33,6 +33,7 @@ mod registry;
 mod reject;
 mod rejects;
 mod reread;
+mod routed;
 mod row_key;
 mod session;
 mod settings;

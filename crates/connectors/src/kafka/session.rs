@@ -72,7 +72,19 @@ async fn session(job: &Job, table: RelationId, refreshes: u32, obstacle: &mut Op
     // Other columns, like other options, have the rejects decoded again.
     settings.revision ^= u64::from(relation.evolution.version);
     let schemas = known_schemas(&*snapshot, table, &settings).await?;
-    let session = Session { job, table, relation: &relation, source, settings, schemas, epoch };
+    let mut session = Session {
+        job,
+        table,
+        relation: &relation,
+        source,
+        settings,
+        schemas,
+        shared_history: History::default(),
+        epoch,
+    };
+    if session.shares_history() {
+        session.shared_history = session.history_of_all(&*snapshot).await?;
+    }
     let work = async {
         if relation.failure().is_some() {
             drop(snapshot);
@@ -112,6 +124,8 @@ struct Session<'a> {
     source: &'a Source,
     settings: Settings,
     schemas: [Digests; 2],
+    /// That of all partitions when it began, of which it uses what is about the columns.
+    shared_history: History,
     /// When the table was so.
     epoch: Epoch,
 }
@@ -187,6 +201,13 @@ impl Session<'_> {
                         return pending().await;
                     }
                     Some(ConsumerEvent::Batch(decoded, mut offsets)) => {
+                        // The next session reads the batch again, and knows what the other workers have learnt.
+                        if self.shares_history() {
+                            let all = self.history_of_all(&*job.source_writer.snapshot().await?).await?;
+                            if History::merged(offsets.values().map(|read| &read.events)).learn_columns(&all) {
+                                return Ok(());
+                            }
+                        }
                         if audits.is_due(&mut offsets) {
                             Reread::run(job.settled().await?, self.target(), &self.settings, audit::run).await?;
                         }
@@ -268,6 +289,15 @@ impl Session<'_> {
         Ok(reads)
     }
 
+    /// Whether several workers read its topic, and judge messages by what earlier ones have shown.
+    fn shares_history(&self) -> bool {
+        !self.relation.merges_partitions() && self.settings.has_deletions()
+    }
+
+    async fn history_of_all(&self, snapshot: &dyn Snapshot) -> Result<History> {
+        Ok(History::merged(self.offsets(snapshot).await?.values().map(|read| &read.events)))
+    }
+
     /// If a refresh comes first, the batch's writes do nothing, and its offsets are void.
     fn batch(&self, writes: Vec<Write>, offsets: &LastReads, rejects: &Rejects) -> Batch {
         let binding = Binding::default().with(Premise::refreshes(self.table, self.relation));
@@ -306,6 +336,7 @@ impl Session<'_> {
     fn decoder(&self, offsets: &LastReads) -> Result<Decoder> {
         let mut history = History::merged(offsets.values().map(|read| &read.events));
         history.schemas.clone_from(&self.schemas);
+        history.learn_columns(&self.shared_history);
         Decoder::new(self.target(), &self.settings, history, self.job.source_writer.row_sizes())
     }
 
@@ -327,7 +358,7 @@ impl Session<'_> {
 
     /// The stamps of the table's keys, if its partitions are merged.
     fn stamps(&self, snapshot: &dyn Snapshot, offsets: &LastReads) -> Result<Option<Stamps>> {
-        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation, snapshot.catalog())?, offsets));
+        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation)?, offsets));
         snapshot.catalog().stamps_of(self.table).map(stamps).transpose()
     }
 

@@ -41,15 +41,23 @@ impl History {
             all.record(history.latest);
             all.bound.raise_to(history.bound);
             all.schemas.iter_mut().zip(&history.schemas).for_each(|(all, own)| all.extend(own));
-            all.arrays.merge(&history.arrays);
+            all.learn_columns(history);
             all.record_truncation(history.truncated_at);
             history.tables.iter().for_each(|&table| all.record_table(table));
-            all.first_seen.resize(all.first_seen.len().max(history.first_seen.len()), None);
-            for (first, other) in all.first_seen.iter_mut().zip(&history.first_seen) {
-                *first = other.filter(|other| first.is_none_or(|first| other.is_before(first))).or(*first);
-            }
         }
         all
+    }
+
+    /// Adds what the history of `other` partitions knows of the columns. Returns whether any of that is news.
+    pub fn learn_columns(&mut self, other: &Self) -> bool {
+        self.first_seen.resize(self.first_seen.len().max(other.first_seen.len()), None);
+        let (arrays, mut is_news) = (self.arrays.clone(), false);
+        for (first, other) in self.first_seen.iter_mut().zip(&other.first_seen) {
+            is_news |= first.is_none() && other.is_some();
+            *first = other.filter(|other| first.is_none_or(|first| other.is_before(first))).or(*first);
+        }
+        self.arrays.merge(&other.arrays);
+        is_news || self.arrays != arrays
     }
 
     pub fn is_empty(&self) -> bool {
