@@ -17,7 +17,7 @@ use seamline_core::write::Put;
 use seamline_core::{Addresses, RelationId, ipc};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
-use seamline_node::{Connection, Coordinator, Environment, Network, Settings, Worker};
+use seamline_node::{Connection, Coordinator, Environment, Hooks, Network, Settings, Worker};
 use seamline_store::log::CommitLog;
 use seamline_store::{Bucket, Class, Executor, Store};
 use tokio::io::{copy_bidirectional, duplex};
@@ -134,7 +134,7 @@ impl Rig {
         Worker::start(name.into(), addresses(name, &environment), host, environment)
     }
 
-    async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
+    pub async fn start_with<T>(key: Vec<usize>, start_nodes: impl FnOnce(&Self) -> (Worker, T)) -> (Self, Worker, T) {
         Self::start_on(Bucket::new(Arc::new(object_store::memory::InMemory::new())), None, key, start_nodes).await
     }
 
@@ -159,6 +159,11 @@ impl Rig {
         (rig, a, b)
     }
 
+    /// The same, for nodes that reach the objects through another `bucket`.
+    pub fn through(&self, bucket: Bucket) -> Self {
+        Self { switch: self.switch.clone(), log: self.log.clone(), bucket, link: self.link }
+    }
+
     /// Starts those three nodes on whatever the log and the bucket hold.
     pub fn start_nodes(&self) -> (Worker, Worker) {
         let leader = self.coordinator("leader");
@@ -176,12 +181,16 @@ impl Rig {
     }
 
     pub fn coordinator_with(&self, name: &'static str, settings: Settings) -> Arc<Coordinator> {
+        self.coordinator_with_hooks(name, settings, Hooks::default())
+    }
+
+    pub fn coordinator_with_hooks(&self, name: &'static str, settings: Settings, hooks: Hooks) -> Arc<Coordinator> {
         Arc::new(Coordinator::new(
             name.into(),
             name.into(),
             settings,
             self.bucket.clone(),
-            self.environment(name),
+            Environment { hooks, ..self.environment(name) },
             Arc::new(Ops),
         ))
     }
@@ -257,7 +266,8 @@ pub fn row(n: i64) -> Put {
 }
 
 pub fn batch(n: i64) -> StreamBatch {
-    StreamBatch { put: row(n), digest: (n as u64).try_into().unwrap() }
+    let digest = (n as u64).try_into().unwrap();
+    StreamBatch { put: row(n), digest, digest_as_sent: digest }
 }
 
 pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {

@@ -185,7 +185,8 @@ fn qualify_built_ins(sql: &Sql, catalog: &Catalog, edits: &mut Edits) {
             [.., schema, name] if schema == PUBLIC => name,
             _ => continue,
         };
-        let is_call = || tokens.iter().find(|it| it.span.start >= written.span().end).is_some_and(|it| it.token == Token::LParen);
+        let is_call =
+            || tokens.iter().find(|it| it.span.start >= written.span().end).is_some_and(|it| it.token == Token::LParen);
         if sql.references.iter().all(|it| it.at.start != at.start) && taken.contains(name.as_str()) && is_call() {
             edits.replace(&at, format!("pg_catalog.{}", quote(name)));
         }

@@ -120,7 +120,8 @@ fn best(mut candidates: Vec<Signature>, given: &[Option<Type>], is_operator: boo
 /// The error of a call that may mean a built-in function or a user's.
 fn not_unique(name: &str, arguments: &[Value]) -> Error {
     let call = describe(name, arguments);
-    AMBIGUOUS_FUNCTION.error(format!("{call} is not unique: write pg_catalog.{name}, or the schema of your own function"))
+    AMBIGUOUS_FUNCTION
+        .error(format!("{call} is not unique: write pg_catalog.{name}, or the schema of your own function"))
 }
 
 impl Binder<'_> {
