@@ -57,7 +57,8 @@ So going by it would make all partitioned tables unreadable for a second copy af
 ### A partition that comes and goes within one check
 
 [A boundary](partition-boundaries.md) is wrong if a partition is attached and detached between two statements of one request. An `ACCESS SHARE` lock on the parent for that request would keep the second out.
-We tried such requests at a boundary's highest rate, beside a migration that takes its lock with `NOWAIT`. It failed 6 times in 3,000. A follower must not fail migrations, and the race has never been seen, so the lock was dropped.
+We tried such requests at a boundary's highest rate, beside a migration that takes its lock with `NOWAIT`. It failed 6 times in 3,000. A follower must not fail migrations, so the lock was dropped.
+The race has since been [shown, and mended without a lock](bugs/partition-came-and-went-within-a-check.md).
 
 ### Clocks that are all behind
 

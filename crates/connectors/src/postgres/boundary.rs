@@ -11,6 +11,9 @@
 //! the check doesn't see still had its locks. If that transaction is in the batch, the boundary is given up. Otherwise nothing in
 //! the batch can have seen its effect, and it counts as coming afterwards.
 //!
+//! The readings also agree if a partition has come before that place and gone after it. That leaves nothing in the catalog, but it
+//! has PostgreSQL analyze anew each prepared statement that names the parent. So the request ends with one that tells whether it was.
+//!
 //! This takes no lock and waits for none, so it neither disturbs maintenance upstream nor stalls behind it.
 
 use std::collections::BTreeSet;
@@ -44,18 +47,29 @@ pub struct Boundary {
 
 impl Boundary {
     /// Begins the transaction in which the catalog must be checked. Returns the log's end as a boundary, unless the partitions of
-    /// these `members`, an array literal, have changed just then.
-    pub async fn begin(connection: &mut Connection, members: &str) -> Result<Option<Self>> {
+    /// these `members`, an array literal, have changed just then, or any of the `parents` among them has been altered.
+    pub async fn begin(connection: &mut Connection, members: &str, parents: &BTreeSet<u32>) -> Result<Option<Self>> {
+        // 'now' is the time of the request in which a statement is analyzed. A regclass names a relation without locking it.
+        // The first lock on pg_namespace has the backend take in all invalidations so far.
+        let parents = Vec::from_iter(parents.iter().map(|oid| format!("'{oid}'::regclass"))).join(", ");
+        let watch = format!(
+            "PREPARE is_analyzed_anew AS SELECT 'now'::timestamptz = now() FROM pg_namespace
+                WHERE ARRAY[{parents}]::regclass[] IS NOT NULL LIMIT 1"
+        );
         let request = format!(
             "BEGIN; EXECUTE children({members}); SELECT pg_current_wal_insert_lsn(); EXECUTE ddl_locks; COMMIT;
-            BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE children({members})"
+            BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE children({members});
+            EXECUTE is_analyzed_anew; DEALLOCATE is_analyzed_anew"
         );
-        let [before, place, locks @ .., after] = &connection.query(&request).await?.concat()[..] else {
+        connection.ask(&watch).await?;
+        connection.ask(&request).await?;
+        connection.rows().await?;
+        let [before, place, locks @ .., after, was_altered] = &connection.rows().await?.concat()[..] else {
             return Err(violation());
         };
         let lock = |[id, relation]: &[String; 2]| id.parse().ok().zip(relation.parse().ok()).ok_or_else(violation);
         let ddl_locks = locks.as_chunks().0.iter().map(lock).collect::<Result<_>>()?;
-        Ok((before == after).then_some(Self { place: wire::lsn(place)?, ddl_locks }))
+        Ok((before == after && was_altered == "f").then_some(Self { place: wire::lsn(place)?, ddl_locks }))
     }
 
     /// The transactions that may have changed these relations unseen, and so must not be in a batch that ends here.

@@ -171,6 +171,11 @@ impl Connection {
     /// All rows of a query, with NULL as nothing. After an error, the connection is of no more use.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
         self.ask(sql).await?;
+        self.rows().await
+    }
+
+    /// The same for the oldest query that has been [asked](Self::ask), and not read.
+    pub async fn rows(&mut self) -> Result<Vec<Vec<String>>> {
         let mut rows = Vec::new();
         while let Some(row) = self.row().await? {
             rows.push(wire::row(&row)?.into_iter().map(|value| value.unwrap_or_default().to_owned()).collect());

@@ -7,10 +7,13 @@
 //! A copy never holds up DDL upstream, and the application's queries behind that. One connection keeps the snapshot, and
 //! has no locks. Another reads, and is ended when anyone waits for it; the next goes on behind its last row. If the table
 //! has been truncated by then, the rest of it is of no use, as the log has that truncation.
+//!
+//! `CREATE INDEX CONCURRENTLY`, on any table, also waits for the transactions that had an older snapshot when it looked. So then
+//! the snapshot is handed to a new transaction, for which it doesn't wait. The index may lack rows of that snapshot, but a copy
+//! reads no index. That of a TOAST table is the exception, where a missing entry is an error, and the copy starts over.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::future::pending;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -52,9 +55,13 @@ const MAX_SILENT_COPIES: u32 = 4;
 const MAX_COPIES: u32 = 8;
 const MAX_DOWN_SECONDS: i64 = 3600;
 
-/// A snapshot that other connections can take up, while the one that has exported it is left alone.
+/// A snapshot that other connections can take up.
 struct Exported {
     name: String,
+    /// The connection that has exported it, which must be left alone.
+    _exporter: Connection,
+    /// The process id of that connection's backend.
+    backend: String,
     offset: Lsn,
     server_start: u64,
 }
@@ -119,11 +126,11 @@ impl TableCopy<'_> {
             None => None,
         };
 
-        let (exporter, snapshot) = self.export_snapshot().await?;
-        let (progress, truncated_by) = self.read_table(&snapshot, &mut catalog, difference).await?;
+        let mut snapshot = self.export_snapshot().await?;
+        let (progress, truncated_by) = self.read_table(&mut snapshot, &mut catalog, difference).await?;
         let history_token = HistoryToken::Copy { server_start: snapshot.server_start, truncated_by };
         let position = LsnWithToken { offset: snapshot.offset, history_token };
-        drop((exporter, catalog));
+        drop((snapshot, catalog));
         if let Some(difference) = progress.difference.filter(|_| truncated_by.is_none()) {
             let changes = difference.apply(job).await?;
             tracing::info!(table = target.table.0, changes, "a table has been copied again");
@@ -145,19 +152,29 @@ impl TableCopy<'_> {
         Publication::of(self.database, self.slot)
     }
 
-    async fn export_snapshot(&self) -> Result<(Connection, Exported)> {
+    async fn export_snapshot(&self) -> Result<Exported> {
         let mut exporter = Connection::open(self.database, Purpose::Replication).await?;
         let server_start = slot::server(&mut exporter).await?.start;
+        let backend = backend_of(&mut exporter).await?;
         let temporary = escape_identifier(&format!("{}_{:08x}", self.slot, rand::random::<u32>()));
         let create = format!("CREATE_REPLICATION_SLOT {temporary} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT");
         let [_, offset, name, ..] = &exporter.query(&create).await?.concat()[..] else { return Err(violation()) };
-        Ok((exporter, Exported { name: name.clone(), offset: wire::lsn(offset)?, server_start }))
+        Ok(Exported { name: name.clone(), _exporter: exporter, backend, offset: wire::lsn(offset)?, server_start })
     }
 
-    /// A connection that sees the snapshot, and scans each table from its first page to its last.
-    async fn reader(&self, snapshot: &Exported) -> Result<Connection> {
+    /// Has a new transaction export the `snapshot`, and ends the one that did.
+    async fn hand_on(&self, snapshot: &mut Exported) -> Result<()> {
+        let mut exporter = self.reader(&snapshot.name).await?;
+        let backend = backend_of(&mut exporter).await?;
+        let name = exporter.column("SELECT pg_export_snapshot()").await?.pop().ok_or_else(violation)?;
+        *snapshot = Exported { name, _exporter: exporter, backend, ..*snapshot };
+        Ok(())
+    }
+
+    /// A connection that sees the `snapshot` with this name, and scans each table from its first page to its last.
+    async fn reader(&self, snapshot: &str) -> Result<Connection> {
         let mut reader = Connection::open(self.database, Purpose::Sql).await?;
-        let (name, slot) = (escape_literal(&snapshot.name), escape_literal(self.slot));
+        let (name, slot) = (escape_literal(snapshot), escape_literal(self.slot));
         let begin = format!(
             "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT {name}; SET application_name = {slot};
             SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0"
@@ -168,11 +185,11 @@ impl TableCopy<'_> {
     /// Reads the table as of the snapshot. If it is truncated first, also returns a place in the log behind that.
     async fn read_table(
         &self,
-        snapshot: &Exported,
+        snapshot: &mut Exported,
         catalog: &mut Connection,
         difference: Option<Difference>,
     ) -> Result<(Progress, Option<Lsn>)> {
-        let mut reader = self.reader(snapshot).await?;
+        let mut reader = self.reader(&snapshot.name).await?;
         let shape = self.shape(&mut reader).await?.filter(|shape| self.publication().has(shape));
         let mut link = shape.and_then(|shape| self.link.for_copy(&shape).ok()).ok_or_else(|| self.altered())?;
         link.down_since =
@@ -184,35 +201,34 @@ impl TableCopy<'_> {
         let mut progress =
             Progress { link, is_linked: false, encoding, mirror, difference, last_rows: BTreeMap::new() };
         loop {
-            let backend = reader.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)?;
+            let backend = backend_of(&mut reader).await?;
             let has_given_way = AtomicBool::new(false);
             let reading = tokio::select! {
                 reading = self.read_on(reader, catalog, &mut progress) => reading?,
-                Err(error) = self.give_way(&backend, &has_given_way) => return Err(error),
+                Err(error) = self.give_way(&backend, snapshot, &has_given_way) => return Err(error),
             };
             match reading {
                 Reading::Done => return Ok((progress, None)),
                 Reading::Truncated => return Ok((progress, Some(slot::server(catalog).await?.log_end))),
-                Reading::Broken(_) if has_given_way.into_inner() => reader = self.reader(snapshot).await?,
+                Reading::Broken(_) if has_given_way.into_inner() => reader = self.reader(&snapshot.name).await?,
                 Reading::Broken(error) => return Err(error),
             }
         }
     }
 
-    /// Ends the reader that has this `backend`, once its lock keeps anyone waiting.
-    async fn give_way(&self, backend: &str, has_given_way: &AtomicBool) -> Result<Infallible> {
+    /// Ends the reader that has this `backend` once it keeps anyone waiting, and hands the `snapshot` on whenever its exporter does.
+    async fn give_way(&self, backend: &str, snapshot: &mut Exported, has_given_way: &AtomicBool) -> Result<Infallible> {
         let mut connection = Connection::open(self.database, Purpose::Sql).await?;
-        let blocked = format!(
-            "SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND {backend} = ANY(pg_blocking_pids(pid))
-                AND EXISTS (SELECT FROM pg_locks own WHERE own.pid = {backend} AND own.granted
-                    AND (own.database, own.relation) = (pg_locks.database, pg_locks.relation))"
-        );
-        while connection.query(&blocked).await?.is_empty() {
+        loop {
+            if !connection.query(&waiters_for(&snapshot.backend)).await?.is_empty() {
+                self.hand_on(snapshot).await?;
+            }
+            if !has_given_way.load(Ordering::Relaxed) && !connection.query(&waiters_for(backend)).await?.is_empty() {
+                has_given_way.store(true, Ordering::Relaxed);
+                connection.query_as_login_role(&format!("SELECT pg_terminate_backend({backend})")).await?;
+            }
             sleep(BLOCKING_POLL).await;
         }
-        has_given_way.store(true, Ordering::Relaxed);
-        connection.query_as_login_role(&format!("SELECT pg_terminate_backend({backend})")).await?;
-        pending().await
     }
 
     /// Locks the table, and reads on from where the last reader has ended.
@@ -320,6 +336,21 @@ impl TableCopy<'_> {
         }
         Ok(())
     }
+}
+
+/// The process id of a connection's backend.
+async fn backend_of(connection: &mut Connection) -> Result<String> {
+    connection.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)
+}
+
+/// A query that has rows if anyone waits for the transaction of this `backend` to end, or for a lock that it holds on a relation.
+fn waiters_for(backend: &str) -> String {
+    format!(
+        "SELECT pid FROM pg_locks WHERE NOT granted AND {backend} = ANY(pg_blocking_pids(pid))
+            AND (locktype = 'virtualxid' OR locktype = 'relation' AND EXISTS (
+                SELECT FROM pg_locks own WHERE own.pid = {backend} AND own.granted
+                    AND (own.database, own.relation) = (pg_locks.database, pg_locks.relation)))"
+    )
 }
 
 /// The query for a table's rows behind the last of each member, with their `tableoid` and `ctid` first. It runs

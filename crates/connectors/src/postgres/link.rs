@@ -297,7 +297,7 @@ impl Link {
         let is_rewritten = now.leaves().any(|(oid, leaf)| then.members.get(&oid).is_none_or(|it| it.file != leaf.file));
         // With another identity, the log itself shows a time without a key.
         let is_key_unlogged = !self.key.is_empty() && (then.has_full_identity() || now.has_full_identity());
-        if is_key_unlogged && now.key_index != then.key_index {
+        if is_key_unlogged && !now.has_kept_key_since(then) {
             return Err(format!("the key of {name} was created anew, so its rows may not always have been unique"));
         }
         for (before, after) in then.columns.iter().zip(&now.columns) {

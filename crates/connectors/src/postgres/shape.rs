@@ -46,7 +46,10 @@ pub struct Shape {
     /// member. Those releases log NULL in its place.
     pub unsent_defaults: Option<BTreeSet<String>>,
     /// The index that is its replica identity, or else its primary key.
-    pub key_index: Option<u32>,
+    key_index: Option<u32>,
+    /// The constraint of that index, if it has one. It outlasts the index's replacement by `REINDEX CONCURRENTLY`.
+    #[serde(default)]
+    key_constraint: Option<u32>,
     /// The columns of that index.
     pub key: BTreeSet<String>,
     /// The publications that have all of it, each with a version that changes if it is altered, or the table added anew.
@@ -68,7 +71,10 @@ pub struct Member {
     is_logged_table: bool,
     /// `pg_class.relreplident`.
     identity: char,
-    /// Whether that is `FULL` and takes in a generated column, as it does from PostgreSQL 18 on.
+    /// Whether it has no primary key that can be its identity. A partition's index for its parent's key may be a mere `UNIQUE`.
+    #[serde(default)]
+    lacks_primary_key: bool,
+    /// Whether its identity is `FULL` and takes in a generated column, as it does from PostgreSQL 18 on.
     has_unlogged_identity: bool,
     /// `pg_class.relfilenode`, which changes when it is rewritten or truncated. It is 0 if it is partitioned.
     pub file: u32,
@@ -149,6 +155,11 @@ impl Shape {
         self.members.iter().map(|(&oid, member)| (oid, member)).filter(|(_, member)| member.file != 0)
     }
 
+    /// The members that can gain a partition or an inheriting child.
+    pub fn parents(&self) -> impl Iterator<Item = u32> {
+        self.members.iter().filter(|(oid, member)| member.file == 0 || **oid == self.oid).map(|(&oid, _)| oid)
+    }
+
     /// The partitions that may have been unlogged for a while. The only trace of that is a rewrite by `ALTER TABLE`.
     pub fn perhaps_unlogged_since(&self, then: &Self) -> impl Iterator<Item = (u32, &Member)> {
         let is_suspect = |(oid, leaf): &(u32, &Member)| match then.members.get(oid) {
@@ -178,6 +189,11 @@ impl Shape {
     /// Whether the log has the whole old row of an update or a delete, for any of its members.
     pub fn has_full_identity(&self) -> bool {
         self.leaves().any(|(_, leaf)| leaf.identity == 'f')
+    }
+
+    /// Whether its key has been enforced without a break since `then`.
+    pub fn has_kept_key_since(&self, then: &Self) -> bool {
+        self.key_index == then.key_index || self.key_constraint.is_some() && self.key_constraint == then.key_constraint
     }
 
     /// Whether its rows can be told apart without a key. A new partition wouldn't inherit `REPLICA IDENTITY FULL`.
@@ -222,6 +238,12 @@ impl Shape {
                 "{name} has no key that is its replica identity, so PostgreSQL would refuse to update or delete its rows \
                  while it is followed; give it a primary key that is not deferrable{}",
                 if self.is_partitioned() { "" } else { &other_way }
+            ))
+        } else if let Some((_, leaf)) = self.leaves().find(|(_, leaf)| leaf.identity == 'd' && leaf.lacks_primary_key) {
+            Err(format!(
+                "{0} has no primary key that is its replica identity, so PostgreSQL would refuse to update or delete its \
+                 rows while {name} is followed; run ALTER TABLE {0} REPLICA IDENTITY FULL",
+                leaf.name
             ))
         } else {
             Ok(())

@@ -28,6 +28,8 @@ SELECT json_build_object(
         SELECT attname FROM pg_attribute JOIN pg_class m ON m.oid = attrelid
         WHERE attrelid = ANY(family.oids) AND m.relkind = 'r' AND atthasmissing) END,
     'key_index', i.indexrelid::int8,
+    'key_constraint', (
+        SELECT oid::int8 FROM pg_constraint WHERE conrelid = c.oid AND conindid = i.indexrelid AND contype IN ('p', 'u')),
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
     'publications', coalesce(published.versions, '{}'),
     'unlisted_in', coalesce(published.unlisted, '{}'),
@@ -114,6 +116,8 @@ CROSS JOIN LATERAL (
         'name', format('%s.%I', relnamespace::regnamespace, relname),
         'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
         'identity', relreplident,
+        'lacks_primary_key', NOT EXISTS (
+            SELECT FROM pg_index WHERE indrelid = m.oid AND indisprimary AND indimmediate AND indisvalid),
         'has_unlogged_identity', current_setting('server_version_num')::int >= 180000 AND relreplident = 'f' AND EXISTS (
             SELECT FROM pg_attribute WHERE attrelid = m.oid AND NOT attisdropped AND attgenerated <> ''),
         'file', relfilenode::int8,

@@ -182,8 +182,9 @@ impl<'a> Validator<'a> {
     /// A check that also makes the log's end a boundary, unless partitions change just then.
     async fn add_boundary(&mut self) -> Result<Vec<Misfit>> {
         let (members, began) = (array(self.members()), Instant::now());
+        let parents = self.links.values().flat_map(|link| link.shape.parents()).collect();
         let (boundary, changed) = loop {
-            let boundary = within(TIMEOUT, Boundary::begin(self.keeper.connection(), &members)).await?;
+            let boundary = within(TIMEOUT, Boundary::begin(self.keeper.connection(), &members, &parents)).await?;
             let changed = self.read_catalog(&[]).await?;
             within(TIMEOUT, self.keeper.connection().query("COMMIT")).await?;
             if !self.should_look_again(changed.as_ref(), began) {
