@@ -1,12 +1,14 @@
-# Bugs that have been fixed
+# Bugs
 
 One file for each: how it showed, its cause, the fix and its cost, where else the cause was looked for, and the tests. Older ones are together in
 [bugs.md](../bugs.md), and the open ones are in [the known issues](../../docs/known-issues.md).
 "Found by" says who or what first showed the bug (the audit is one that testers made of `ea64f08`, before these fixes); in the entries up to `c140bf4` it was added
 afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
+- [A CSV file with semicolons or a blank line got an error that didn't name the cause](csv-errors-hid-their-cause.md)
 - [A Debezium update could store a placeholder, or leave its old row behind](debezium-updates.md)
 - [A Debezium update replaced a large value with one that its `before` had made up](debezium-made-up-before.md)
+- [A Debezium update turned a large `bytea` into NULL](debezium-null-for-omitted-bytes.md)
 - [A Debezium update turns a large array that it left alone into NULL](debezium-null-for-an-omitted-array.md)
 - [A JSON sink that was read back turned JSON's null into NULL](json-null-read-back.md)
 - [A Kafka backlog that compressed well took a worker past its memory](compressed-kafka-backlog.md)
@@ -24,6 +26,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A Kafka sink's tombstone deleted a live row whose key was spelt otherwise](kafka-sink-keys-spelt-otherwise.md)
 - [A Kafka table goes on in another history once its last message has been deleted](kafka-history-behind-a-deleted-message.md)
 - [A Kafka table read nothing while its group's coordinator was down or slow](kafka-waited-for-its-group.md)
+- [A Kafka table rounded the values of a column that was widened upstream](typed-values-rounded.md)
 - [A Kafka table said `running` for a minute after a partition's leader had fallen silent](kafka-leader-fell-silent.md)
 - [A Kafka table said `running` while a partition's leader could not be reached](kafka-leader-never-reached.md)
 - [A Kafka table that met damage said `running` at each retry](damaged-kafka-table-said-running.md)
@@ -66,6 +69,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
+- [A cancel request was lost, or stopped the next statement](cancel-request-lost-or-late.md)
 - [A cancellation passed for a panic](cancellation-passed-for-a-panic.md)
 - [A cancelled `CREATE` dropped what others had created](cancel-dropped-dependents.md)
 - [A change of key that Debezium repeated took another row's large value](debezium-repeated-key-change.md)
@@ -75,6 +79,8 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A clock decided whether a change of key kept its large value](debezium-late-second-half.md)
 - [A cluster on a replica of the bucket took itself for the original](replica-of-the-bucket.md)
 - [A cluster whose commits were always slow refused no new view](slow-commits-passed-for-outages.md)
+- [A cold epoch was charged to views and to quotas](a-cold-epoch-was-charged-to-views.md)
+- [A column got the values, or the NULLs, of its namesake in another case](names-in-another-case.md)
 - [A column that was added before the upgrade stayed NULL where the topic had values](kafka-column-added-before-the-upgrade.md)
 - [A commit's record that outgrew etcd stopped all commits](record-outgrew-etcd.md)
 - [A connected subscriber got `72000` after its view had trailed for long](subscriber-outlived-by-trailing.md)
@@ -90,6 +96,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A copy that a truncation had ended was held against the next one](ended-copy-counted-against-the-next.md)
+- [A damaged spill file was reported as a full disk](damaged-spill-called-full.md)
 - [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
@@ -101,6 +108,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A dump that was restored in another time zone moved its views there](dump-in-another-zone.md)
 - [A dump turned a followed table's `numeric` key into `text`](dump-made-a-key-text.md)
 - [A dump with a sink failed at the statement after it](dumped-sink-lacked-its-semicolon.md)
+- [A failure undid the fence of a newer Flight stream](fence-undone-by-a-failure.md)
 - [A few keys displaced more rows than memory holds](wide-old-rows.md)
 - [A few small drops used up the way out of a full store](small-drops-used-up-the-reserve.md)
 - [A few very wide rows were copied three times at once](wide-rows-travelled-loose.md)
@@ -124,6 +132,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A join or a drain gave partitions to workers whose caches were cold](partitions-went-to-cold-workers.md)
 - [A jump of the leader's clock changed views after a drain](leaders-jump-after-a-drain.md)
 - [A kept search missed spilled rows](search-missed-spilled-rows.md)
+- [A key of `ROLLUP` had numbers in its subtotals](rollup-key-with-an-implicit-cast.md)
 - [A keyed Kafka table had other rows after `REFRESH TABLE`](kafka-stamps-no-total-order.md)
 - [A large `UPDATE ... FROM` skipped rows](recount-of-a-joined-update.md)
 - [A large array became NULL by a change of key before an attach](debezium-null-array-in-a-backlog.md)
@@ -134,6 +143,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A large value turned NULL unless its column was a known type of array](debezium-null-by-column-type.md)
 - [A list after `IN` couldn't start with a subquery](list-that-starts-with-a-subquery.md)
 - [A load entered `_temporary`, or took a folder's marker for a file](loads-took-the-wrong-files.md)
+- [A load from a westerly session lost live rows to a retention](loaded-instants-expired-early.md)
 - [A lock on one table upstream held up the others](one-tables-lock-held-up-the-others.md)
 - [A lone worker's slow clock lost rows to a retention](lone-slow-clock-lost-rows.md)
 - [A long read could keep backfills suspended for as long as it ran](long-reads-kept-backfills-suspended.md)
@@ -149,6 +159,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A new leader deleted nothing for 20 s](new-leader-kept-all-garbage.md)
 - [A new leader deleted objects that a worker was reading](new-leader-deleted-under-a-read.md)
 - [A new leader on a store full of garbage never committed](no-room-for-a-terms-first-commit.md)
+- [A new view with a broadcast join never caught up](new-view-rescanned-for-ever.md)
 - [A new worker with a slow path to the bucket never got its share](a-slow-newcomer-never-got-its-share.md)
 - [A newer leader upgraded the log if no old worker answered at that instant](upgrade-while-old-workers-were-down.md)
 - [A newer table took TLS away from an older one](tls-of-the-newest-table.md)
@@ -169,7 +180,9 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A read's `string_agg` tripled its memory without asking](unreserved-copies-of-a-concatenation.md)
 - [A read's correlated subquery saw `0` for `-0`](negative-zero-in-subqueries.md)
 - [A receiving table's own functions no longer found what they named](receivers-functions-off-their-path.md)
+- [A recovery hid a shared `DEFERRABLE` key](deferrable-key-across-a-recovery.md)
 - [A recovery lost the digests of Flight batches](digests-lost-in-a-recovery.md)
+- [A recursive view counted as ready before it had its levels](recursive-view-ready-without-its-levels.md)
 - [A recursive view that was refused more levels said for ever that it was getting them](recursion-refused-its-levels.md)
 - [A recursive view whose rows doubled without a join of many to many gave a wrong count, or took a worker down](recursion-weights-wrapped.md)
 - [A recursive view's subscribers were ended by its replacement, or by a jump in its depth](recursion-replaced-without-its-levels.md)
@@ -188,6 +201,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A retention deleted the new rows of a session west of UTC](retention-in-another-zone.md)
 - [A retention deleted the new rows of a stream west of UTC](retention-of-a-streams-local-times.md)
 - [A retention guessed the zone of local times, and deleted live rows](retention-guessed-the-zone.md)
+- [A retention switched off the check for Debezium's made-up keys](made-up-key-of-a-partial-table.md)
 - [A retention that had been put right went on deleting](old-retention-goes-on.md)
 - [A reused id was misread while the registry was down or slow](registry-trusted-while-down.md)
 - [A roll-up of another view's sums of floats panicked](encoded-sums.md)
@@ -197,6 +211,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A second producer's overload passed for a flood](second-producer-passed-for-a-flood.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
+- [A serializable `CREATE TABLE AS` missed that its table was swapped](create-table-as-missed-a-swap.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
@@ -219,8 +234,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A sink stayed down when rows exchanged unique values, or a cascade would take rows that stay](sink-held-by-a-unique-index.md)
 - [A sink waited an hour for a lost answer, and said `running`](sink-waiting-in-silence.md)
 - [A sink went on from another history's epoch](sink-in-another-history.md)
+- [A sink whose write of all rows took over ten minutes began it again for ever](sink-rewrote-for-ever.md)
 - [A sink's replaced worker sent later commits than its successor](replaced-sink-sent-later-commits.md)
 - [A site that was cut off served its old epoch after the log was rebuilt elsewhere](old-site-after-a-rebuild.md)
+- [A slow machine dated rows early once its coordinator had taken over](slow-leader-dated-rows-early.md)
 - [A slow machine made ordinary views trail](slow-machine-made-views-trail.md)
 - [A slow scanner held a backfill to its own speed](slow-scanner-held-a-backfill.md)
 - [A slowdown near capacity made the oldest views late](slowdown-near-capacity-hit-the-oldest.md)
@@ -280,11 +297,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A user's string ran as the admin's SQL when a dump was restored](string-ran-in-a-restored-dump.md)
 - [A value in a column that was added between two inserts was lost](value-in-a-new-column.md)
 - [A value that had been deleted held a sink for ten minutes](sink-held-by-a-deleted-value.md)
+- [A view and its query tested different rows against `now()`](clock-tests-met-other-rows.md)
 - [A view and its recomputation broke a window's ties by other columns](ties-by-other-columns.md)
 - [A view could be read while it was listed as backfilling](read-before-its-first-whole-commit.md)
 - [A view couldn't be replaced while one of its readers also read a table that had stopped](replacement-refused-for-a-stopped-table.md)
 - [A view didn't return after its hot key was deleted, if a rebuild had been refused before](refused-shadow-never-tried-again.md)
 - [A view failed on some days, for an expression of `now()` that was guarded](guarded-clock-failed-on-some-days.md)
+- [A view of a join on `OR` served rows where its query fails](or-join-swallowed-errors.md)
 - [A view on `localtime - column` was wrong for part of each day](time-of-day-wrapped-around.md)
 - [A view that ended with `interval(0) '1 day'` could not be read](view-lost-its-last-literal.md)
 - [A view that failed on a row was shown as healthy](unreadable-view-shown-healthy.md)
@@ -293,15 +312,18 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A view that trailed worked through changes that had cancelled out, or kept a plan that it had outgrown](trailing-view-never-came-back.md)
 - [A view that turned costly in a flood held a slow machine's epoch for 6 s](costly-view-on-a-slow-machine.md)
 - [A view that was replaced at the same barrier as one that it read kept that one's old rows](two-replacements-at-one-barrier.md)
+- [A view was built without the rows of a record that a recovery couldn't read](unread-record-passed-for-empty.md)
 - [A view was listed as ready, and then as backfilling](listed-as-ready-too-early.md)
 - [A view with a broadcast join kept an error for ever](broadcast-join-keeps-an-error.md)
 - [A view with a full join that its filter makes an inner one was never ready](full-join-of-a-product.md)
 - [A view with a rate limit was never refused, however far it fell behind](limited-view-never-refused.md)
+- [A view's reader could test the values of hidden rows](limits-told-of-hidden-rows.md)
 - [A view's reader saw hidden rows in errors](errors-quoted-hidden-rows.md)
 - [A view's window function could build values of any size](window-values-not-counted.md)
 - [A worker that alone couldn't read an object was left out late](failed-read-looked-into-late.md)
 - [A worker that alone couldn't read some objects stopped all commits for good](one-workers-throttled-reads-stopped-commits.md)
 - [A worker that answered but couldn't work stopped all commits](a-worker-that-answered-but-could-not-work-stopped-all-commits.md)
+- [A worker that blocked all commits was kept, and its upload had no deadline](a-blocking-worker-was-kept.md)
 - [A worker that mounted the store at another path left out its share of the sources](store-mounted-at-another-path.md)
 - [A worker that was back counted as gone](a-worker-that-was-back-counted-as-gone.md)
 - [A worker that was left out held streams, and said that it was ready](a-worker-that-was-left-out-held-streams.md)
@@ -320,10 +342,13 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [After one write by another client, a sink overlooked the next](one-write-excused-the-next.md)
 - [After tables were swapped back, the older Flight token won](token-after-a-swap-back.md)
 - [After views were shed, epochs grew to 2.5 s](shedding-inflated-quotas.md)
-- [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
+- [An Iceberg sink copied a flipped bit, and overlooked a lost file](iceberg-sink-copied-damage.md)
+- [An Iceberg sink deleted what it was told to keep](iceberg-sink-deleted-what-it-was-told-to-keep.md)
 - [An Iceberg sink ignored others' rules for its table's files](iceberg-sink-upkeep.md)
+- [An Iceberg sink never committed to a sorted table that it had taken over](iceberg-sink-could-not-take-a-sorted-table.md)
 - [An Iceberg sink wrote all rows to delete one of two with the same key](iceberg-sink-rewrote-for-a-shared-key.md)
 - [An Iceberg sink's first expiry would stop it on older Java catalogs](iceberg-sink-expiry-refused.md)
+- [An `OFFSET` took memory for each copy of a row](offset-over-copies.md)
 - [An added column was NULL where the topic had values](kafka-added-column-null.md)
 - [An aggregate of an outer query's columns was computed in the subquery](aggregates-of-outer-columns.md)
 - [An alias with a path gave NULL](kafka-alias-with-a-path.md)
@@ -366,6 +391,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Clauses were dropped, or refused with the wrong code](clauses-dropped.md)
 - [Clocks that were all behind hid a lost tombstone](all-clocks-hid-a-tombstone.md)
 - [Closing a day dropped rows that had been counted](closing-a-day-dropped-late-rows.md)
+- [Commits resumed 13 to 18 s after the bucket was well again](timeouts-outlasted-the-fault.md)
 - [Compaction left a Debezium table with an old large value](kafka-compacted-large-value.md)
 - [Corners in which a statement silently meant something else than in PostgreSQL](corners-of-statements-and-portals.md)
 - [Costly updates added up in one epoch, and a random condition scanned its table there](a-limit-for-each-edit.md)
@@ -385,17 +411,21 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Each step of a recursion computed a volatile `WITH` query again](volatile-with-query-in-a-recursion.md)
 - [Epochs lacked the rows of a partition that came and went between two checks](partition-came-and-went.md)
 - [Epochs lacked the rows of an inheriting child that came and went, or of a partition whose detachment was pending](child-came-and-went.md)
+- [Every generation stopped all second homes](a-generation-stopped-all-second-homes.md)
 - [Failover slowed with each day on a versioned bucket](failover-behind-delete-markers.md)
 - [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
 - [Freed memory took a small worker past its `--memory`](freed-memory-stayed-resident.md)
 - [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
+- [From its second execution, a query ignored `LIMIT try_cast($2 AS int)`](kept-plan-ignored-a-limit.md)
 - [Functions of bytes were refused beside a database in `SQL_ASCII`](bytes-of-sql-ascii-refused.md)
+- [Geometry, letters and floats at their edges](functions-at-their-edges.md)
 - [Grouping sets blanked out the wrong columns](grouping-keys.md)
 - [Idle blocks kept all other large statements out](idle-blocks-kept-statements-out.md)
 - [In a flood, a pause or a `DROP` waited for two data epochs](drop-waited-for-two-epochs.md)
 - [In an overload, views returned out of rank, and a new one waited for minutes](overload-kept-no-order.md)
+- [Incremental readers of an Iceberg sink missed inserted rows](iceberg-sink-hid-inserts-from-incremental-readers.md)
 - [Inserts that a pipeline called skipped were written](skipped-inserts-were-written.md)
 - [JDBC's time zone was passed over](zone-of-jdbc-passed-over.md)
 - [Kafka tables beyond 512 stayed empty, and said `running`](more-than-512-kafka-tables.md)
@@ -427,9 +457,11 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One batch of a query's cross join kept a core beyond `--threads`](long-poll-took-a-core.md)
 - [One byte without a form in UTF-8 stopped all tables of a database for good](unsendable-row-upstream.md)
 - [One damaged manifest, catalog or built-in row cost all tables](vital-objects.md)
+- [One damaged object cost a recovery for each of its views](recovery-for-each-damaged-view.md)
 - [One file whose reads hang stopped unrelated views and reads](hung-file-took-all-threads.md)
 - [One high key used up a serial column](high-key-used-up-a-serial.md)
 - [One machine's clock hid a lost tombstone](one-clock-hid-a-tombstone.md)
+- [One machine's fast clock reached a sound worker's writes during a drain](fast-machine-during-a-drain.md)
 - [One node that restarted with a newer binary stopped the running cluster](newer-node-upgraded-the-log.md)
 - [One object whose reads hung stopped all commits](an-object-that-hung-stopped-all-commits.md)
 - [One row of a view could be larger than memory](huge-row-of-a-view.md)
@@ -438,16 +470,20 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [One table's overload shed another's views, and had tiny views refused](overload-reached-other-tables.md)
 - [One table's writes made every view late](epoch-bounded-in-bytes.md)
 - [One unreadable object stopped all commits](unreadable-object.md)
+- [One unreadable snapshot ended all of an Iceberg sink's deletions](iceberg-sink-stopped-deleting.md)
 - [One user could fill the catalog, or take nodes past their memory](one-user-used-up-the-leader.md)
 - [One user could take a group's grants, another's replacement, or a table's numbers](one-user-took-from-others.md)
 - [One view that was shed had every new view refused](shed-view-refused-new-ones.md)
 - [One wrong clock deleted rows](one-wrong-clock-deleted-rows.md)
+- [Other rows under an old Flight offset passed for a repeat, and a true repeat was refused](digest-of-another-form.md)
 - [Others could reach uncommitted and temporary rows](staging-tables-had-names.md)
+- [Overlapping changes of a retention brought the old one back](overlapping-changes-of-a-retention.md)
 - [Parsing could not be stopped](parsing-could-not-be-stopped.md)
 - [Plans, savepoints, buffers and windows took a worker far past its memory](uncounted-memory-of-clients.md)
 - [Readers that waited for the disk were not charged for the blocks that they held](waiting-readers-not-charged.md)
 - [Refreshing a table that had stopped before a move stopped all tables of its database](stopped-table-was-not-adopted.md)
 - [Renaming a table broke the stored queries that read it through `TUMBLE` or `HOP`](rename-under-time-windows.md)
+- [Replacing a view with many readers stalled the leader, and coordinators deposed each other](replacement-with-many-readers.md)
 - [Replacing one wide row again and again took a worker past its memory](versions-of-a-wide-row.md)
 - [Rights were checked in an old catalog, or on too little](rights-of-an-old-catalog.md)
 - [Rows of an unlogged partition never arrived if it then moved to another tablespace](move-taken-for-a-truncation.md)
@@ -458,8 +494,10 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Runs of wide rows came faster than they were merged](wide-runs-outran-their-merges.md)
 - [Seamline confirmed upstream's commits in place of its standby](synchronous-standby.md)
 - [Serializable strings had torn reads and write skew](strings-were-not-isolated.md)
+- [Serializable transactions committed write skew through a view that had become unreadable](write-skew-through-an-unreadable-view.md)
 - [Serializable updates with `RETURNING` were not serializable](write-skew-with-returning.md)
 - [Settings were accepted and ignored](settings-ignored.md)
+- [Sinks sent withheld columns, and stopped for columns that they did not send](sinks-checked-the-wrong-columns.md)
 - [Small writes unpacked to gigabytes](writes-that-unpack.md)
 - [Some functions and inputs differed from PostgreSQL at their edges](corners-of-functions.md)
 - [Some functions lost their arguments' collation](functions-lost-a-collation.md)
@@ -473,12 +511,14 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Statements that timed out in an outage of the bucket filled a worker's memory](statements-in-an-outage.md)
 - [Strangers on all of a port's connections took a worker past its memory](strangers-on-all-connections.md)
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
+- [TRUNCATE of a small table with many views stopped all commits](truncate-under-many-views.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
 - [Temporary tables outlived a drain, and others saw their names](temporary-tables-outlived-a-drain.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
 - [Text of another encoding was hashed and measured as UTF-8](bytes-of-another-encoding.md)
 - [Text that was made of other types sorted in C, whatever upstream's default collation](default-collation-upstream.md)
+- [The alert on staleness cleared while a table fell further behind](alert-cleared-by-a-new-generation.md)
 - [The alert on staleness ended when the leader changed in a stall](alert-ended-with-its-leader.md)
 - [The alert was silent while a followed table lagged](alert-ignored-a-sources-lag.md)
 - [The benchmark found wrong rows in right views after it went on from kept tables](bench-misjudged-kept-tables.md)
@@ -495,6 +535,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The default of an added column took workers past their memory, at every start](default-of-an-added-column.md)
 - [The documented alert was silent while etcd was down](alert-silent-without-the-log.md)
 - [The drill with sources failed once, and its log was lost](a-drill-that-failed-once.md)
+- [The leader of a large cluster spun for ever, and no standby took over](leader-spins-on-slow-links.md)
 - [The leader's wrong clock changed `now()` in views](leaders-clock-changed-views.md)
 - [The ledger refused reads that fitted](ledger-charged-too-much.md)
 - [The loss of the newest file in `commits/` stopped a cluster, and the way on lost a write](lost-copy-of-the-latest-entry.md)
@@ -504,6 +545,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
+- [The proxy of `seamline chaos` held up nodes that were not cut off](chaos-proxy-held-up-sound-nodes.md)
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
 - [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
@@ -513,6 +555,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The status gave `57P03` if the store failed just after DDL](status-after-ddl-in-an-outage.md)
 - [The test of warm handovers failed one time in three](warm-handover-test-raced.md)
 - [The token of a replaced table fenced the newer producer](token-of-a-replaced-table.md)
+- [Three collations were not PostgreSQL's](arguments-kept-their-own-collations.md)
 - [Three more corners of types and zones differed from PostgreSQL](names-in-lists-and-zones-after-a-colon.md)
 - [Totals silently lacked the rejected messages of a table without a key](kafka-keyless-rejects.md)
 - [True NULLs blocked a table that was upgraded or attached](debezium-true-nulls-in-older-tables.md)
@@ -526,6 +569,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Two sinks with records in different schemas took turns at one table](sinks-took-turns-across-schemas.md)
 - [Two sinks wrote to one table](two-sinks-to-one-table.md)
 - [Two views that rejoined in turn were never readable together](views-rejoined-in-turn.md)
+- [Under a recursive `UNION`, a view had `1.0` and its query `1.00`](recursive-union-showed-another-look.md)
 - [Updating large rows put them into every manifest](bounds-as-long-as-rows.md)
 - [Values changed on their way from Parquet into a column](parquet-values-printed-and-parsed.md)
 - [Values leaked through a reject's error, `ADD COLUMN` and `EXPLAIN`](values-leaked-past-grants.md)
@@ -535,25 +579,33 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Views that fitted at a fast moment overloaded the cluster afterwards](views-admitted-at-a-fast-moment.md)
 - [Views that trailed took a worker past its memory, with their scan positions alone](scan-positions-for-every-partition.md)
 - [Views whose state didn't fit could keep a cluster from starting](mended-one-view-at-a-time.md)
+- [Views with known damage were shown as healthy](damaged-views-shown-healthy.md)
 - [While the log was down, `/metrics` gave a series without a password](metric-without-a-password.md)
 - [With `allow_stale_reads`, a `READ ONLY` block read two epochs](stale-read-in-a-block.md)
 - [Without a secret, the passwords of sources and sinks were stored in the clear](passwords-in-the-clear.md)
 - [Without either copy of a manifest, not even a `DROP` got through](lost-manifest-stopped-drops.md)
 - [`(SELECT ... LIMIT 2) OFFSET 1` gave other rows](clauses-after-parentheses.md)
 - [`/api/sql` counted only the rows of a write that it showed](count-of-a-write-cut-short.md)
+- [`57P03` asked for a retry after a part of the request had been committed](retry-code-after-a-committed-part.md)
 - [`= ANY (array)` compared in the wrong type](any-compared-as-in.md)
 - [`ADOPT SOURCES` in a moved copy dropped its original's slot](adopted-an-earlier-originals-sources.md)
 - [`ADOPT SOURCES` succeeded, and adopted only some of many sources](only-some-sources-adopted.md)
 - [`CASE` didn't guard a subquery by an outer join's pairs, or late in a chain](guards-by-pairs-and-in-chains.md)
 - [`CASE` didn't guard the joins within a subquery](guards-missed-join-keys.md)
 - [`COLLATE "C"` sorted the text of another encoding otherwise than upstream](collate-c-in-another-encoding.md)
+- [`COPY` called a Delta Lake table damaged if a partition column had been widened](copy-refused-a-widened-partition-column.md)
 - [`COPY` could misread CSV beneath a partition's folder](csv-in-partitions-misread.md)
 - [`COPY` gave a number to a NULL in a `serial` column](copy-numbered-a-null.md)
 - [`COPY` loaded an Iceberg metadata file that was later than the folder's hint](copy-ignored-the-version-hint.md)
 - [`COPY` loaded the dead files of Delta Lake and Iceberg tables](copy-loaded-dead-files.md)
+- [`COPY` loaded the files that Spark had not committed](copy-loaded-sparks-uncommitted-files.md)
+- [`COPY` of an Iceberg folder could load an uncommitted or an old snapshot](copy-guessed-an-iceberg-folders-metadata.md)
+- [`COPY` refused a Parquet file with many columns](copy-refused-wide-parquet.md)
+- [`COPY` shifted the dates in Spark's legacy calendar](copy-shifted-julian-dates.md)
 - [`COPY` skipped a compressed file, or doubled a file's rows](copy-skipped-or-doubled-rows.md)
 - [`CREATE ... IF NOT EXISTS` returned while its view could not be read](if-not-exists-returned-early.md)
 - [`CREATE TABLE AS` left its staging table if its worker had no partitions, and died](load-outlived-its-scanner.md)
+- [`DECLARE` and `FETCH` failed in one query string](cursor-in-a-string.md)
 - [`DEFAULT VALUES` failed if the first column was serial](default-values-refused-a-serial.md)
 - [`DISTINCT` in an aggregate went by something other than its arguments](distinct-by-the-wrong-value.md)
 - [`FILTER` guarded only an aggregate's first argument](filter-guarded-one-argument.md)
@@ -564,6 +616,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
+- [`SHOW CREATE` gave a view another function](show-create-called-a-later-function.md)
 - [`SUBSCRIBE ... SINCE` gave rows that were gone before the grant](since-reached-behind-a-grant.md)
 - [`SlowDown` multiplied deletions, and `InternalError` passed for damage](slow-down-multiplied-deletes.md)
 - [`VERIFY` quoted a rejected value, and `/api/sql` ignored the time zone](verify-quoted-a-reject.md)
@@ -573,16 +626,42 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`json_agg(DISTINCT ...)` listed a followed enum or collated text in another order](order-of-distinct-followed-values.md)
 - [`json_agg` dropped the spaces before its first element](json-agg-trimmed-its-first-element.md)
 - [`lag_seconds` was lower than the age of a missing row](lag-that-was-too-low.md)
+- [`pg_dump --table` and `pg_dump -Fc` failed](pg-dump-of-one-table.md)
 - [`rebuild-log` and `restore` refused the certificates of `deploy/`](commands-refused-the-nodes-certificates.md)
 - [`rebuild-log` let a paused site serve old rows, if the new log had the old one's address](paused-site-at-the-same-address.md)
 - [`rebuild-log` overwrote another cluster's log, or made a second one](rebuild-of-the-wrong-log.md)
 - [`rebuild-log` took a copy for the original, and refused stores that it could have mended](store-behind-its-log.md)
 - [`restore` and `rebuild-log` failed without etcd's first member, hung, or refused an old log](log-commands-and-etcd.md)
 - [`seamline up` failed beneath a folder that it may not list](parent-that-cannot-be-listed.md)
-- [`pg_dump --table` and `pg_dump -Fc` failed](pg-dump-of-one-table.md)
+- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)
 - [`serial` repeated or skipped numbers after `ROLLBACK TO`](serials-after-a-rollback.md)
 - [`set_config('search_path', 'Big', false)` found the wrong schema](search-path-case.md)
 - [`status --dir` showed another cluster](status-of-another-cluster.md)
+- [`truncated_at` brought back the rows of an incremental snapshot](truncated-at-kept-a-snapshot.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
-- [`seamline up` waited for TLS from its own nodes](up-waited-for-tls.md)
+
+## Open
+
+The [known issues](../../docs/known-issues.md) say what to do about each.
+
+- [A serializable `CREATE TABLE AS` commits an outdated read](serializable-create-table-as.md)
+- [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
+- [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)
+- [One role's `view_cpu_limit` blocks all large writes to a shared table](owners-limit-blocks-writers.md)
+- [`now()` in a recursive term makes a view unreadable for a minute](now-in-a-recursive-term.md)
+- [Bands and as-of joins form all pairs in common spellings](bands-in-other-spellings.md)
+- [`view_cpu_limit` is hardly enforced for rows that SQL writes](owners-limit-misses-statements.md)
+- [`SELECT` and `VERIFY` form all pairs for as-of, band and `OR` joins](reads-form-all-pairs.md)
+- [Three kinds of read get `53200` in place of spilling](reads-that-do-not-spill.md)
+- [A `LIMIT` doesn't end an endless recursion that is joined](endless-recursion-under-a-join.md)
+- [A load into a keyed table is thrown away if a worker leaves at its end](keyed-load-lost-at-its-end.md)
+- [An update of an expired row makes a Debezium table unreadable](update-of-an-expired-row.md)
+- [Damage to what an interrupted backup has copied fails all later backups](damage-in-an-interrupted-backup.md)
+- [A coordinator with a wrong store is ready](ready-with-a-wrong-store.md)
+- [A dump can't restore a `TABLESAMPLE` view once its table has gained a column](dump-of-a-sample.md)
+- [A dump can't restore a Kafka table whose option names a dropped column](dump-names-a-dropped-column.md)
+- [`SHOW FAILING ROWS` misses a recursion's rows, and repeats others](failing-rows-missed-or-repeated.md)
+- [A view with a reader can be replaced with other columns only so often](replacements-use-up-columns.md)
+- [The Helm chart's waits and guards fail in common set-ups](faults-of-the-chart.md)
+- [The documents disagree in some corners](documents-that-disagree.md)

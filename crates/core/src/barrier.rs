@@ -5,9 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Definition;
+use crate::catalog::{Definition, Outgrown};
 use crate::clock::Uptime;
-use crate::index::IndexCandidate;
 use crate::{Epoch, Error, PeerAddress, RelationId, Result, WorkerIndex};
 
 /// The longest that data epochs may take, one after another, within the five seconds: a change waits for one and runs in the next,
@@ -58,8 +57,6 @@ pub struct Allowance {
     pub over_limit: BTreeSet<RelationId>,
     /// Whether large merges wait, as a busy cluster is handing partitions over. Their new owners would have to fetch them again.
     pub holds_large_merges: bool,
-    /// Whether second homes that are cold stay so, as a busy cluster is moving partitions or catching up with a move. Those that are warm keep up.
-    pub holds_second_homes: bool,
     /// The views that are on trial in this epoch.
     pub trial: Trial,
     /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
@@ -96,7 +93,6 @@ impl Default for Allowance {
             is_overloaded: false,
             over_limit: BTreeSet::new(),
             holds_large_merges: false,
-            holds_second_homes: false,
             trial: Trial::default(),
             is_enforced: true,
             scanners: Vec::new(),
@@ -185,21 +181,6 @@ pub struct Pace {
 
 /// The rows a second that each producer steadily sends, by its table and its name.
 pub type ProducerRates = BTreeMap<(RelationId, String), f64>;
-
-/// A ready view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Outgrown {
-    /// The view.
-    pub view: RelationId,
-    /// The key of its stored rows.
-    pub key: Vec<usize>,
-    /// Whether it is to be [deepened](crate::catalog::View::deepened), and not to go [without broadcasts](crate::catalog::View::without_broadcasts).
-    pub needs_levels: bool,
-    /// The index candidates that it would then have.
-    pub index_candidates: Vec<IndexCandidate>,
-    /// The skews with which those were listed.
-    pub skews: Vec<crate::skew::Skew>,
-}
 
 /// Why a view's part of an epoch was discarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

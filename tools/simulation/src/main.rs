@@ -26,10 +26,13 @@
 //! Those in [`READ_FAULTS`] end with recoveries that can't read some of what is stored, while views are built. A third of them
 //! don't evolve, and a third are upgraded.
 //!
+//! In all seeds, the leader is [charged](charge) for its steps.
+//!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
 mod audit;
 mod causes;
+mod charge;
 mod clients;
 mod clock;
 mod cluster;

@@ -23,6 +23,7 @@ const STEPS: &[Step] = &[
     (31, withhold_unfilled_columns),
     (32, ask_for_check),
     (33, withhold_until_checked),
+    (34, withhold_namesakes),
 ];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
@@ -49,6 +50,18 @@ fn withhold_unfilled_columns(table: &mut Relation) {
     for (index, column) in table.columns.iter().enumerate() {
         // Nothing recorded whether such a column came before its field did.
         if table.was_added(index) && unread.unknown_until().is_some_and(|end| index < end) {
+            unread.withhold(&column.name, index);
+        }
+    }
+    table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
+}
+
+/// Has reads fail of a Kafka table's added columns whose fields may have gone to a column with their name in another case.
+fn withhold_namesakes(table: &mut Relation) {
+    let Some(mut unread) = table.source.as_ref().and_then(|it| it.unread_fields.clone()) else { return };
+    for (index, column) in table.columns.iter().enumerate().filter(|(index, _)| table.was_added(*index)) {
+        let mut others = table.columns[..index].iter().map(|it| &it.name).chain(&table.evolution.dropped_names);
+        if others.any(|it| it.to_lowercase() == column.name.to_lowercase()) {
             unread.withhold(&column.name, index);
         }
     }
@@ -132,7 +145,7 @@ impl Catalog {
             (Vec::from_iter(STEPS.iter().filter(|(since, _)| format < *since)), self.outdated(format));
         let (unowned, shortened) = (self.unowned(format), self.shortened_names(format));
         let misplanned =
-            Vec::from_iter(self.views().filter(|(_, it)| may_be_misplanned(self, it, format)).map(|(id, _)| id));
+            Vec::from_iter(self.views().filter(|&(id, it)| may_be_misplanned(self, id, it, format)).map(|(id, _)| id));
         let is_old_topic = |source: &Source| source.slot.is_none() && source.unread_fields.is_none();
         let topics = Vec::from_iter(self.iter().filter(|(_, it)| it.source.as_deref().is_some_and(is_old_topic)));
         let undated = self.undated_readers(format);
@@ -227,13 +240,13 @@ impl Catalog {
 
     /// The views with state that use a part whose meaning has changed or may be misplanned, and all that are fed from those.
     fn outdated(&self, format: u32) -> BTreeSet<RelationId> {
-        let has_changed = |view: &View| {
+        let has_changed = |id, view: &View| {
             format < HAS_PHYSICAL_PLANS
-                || may_be_misplanned(self, view, format)
+                || may_be_misplanned(self, id, view, format)
                 || view.physical.iter().flat_map(|plan| &plan.parts).any(|part| !semantics::is_current(part))
         };
         let running = || self.views().filter(|(_, view)| view.has_state());
-        let mut outdated = BTreeSet::from_iter(running().filter(|(_, view)| has_changed(view)).map(|(id, _)| id));
+        let mut outdated = BTreeSet::from_iter(running().filter(|&(id, view)| has_changed(id, view)).map(|(id, _)| id));
         let mut known = 0;
         while std::mem::replace(&mut known, outdated.len()) < outdated.len() {
             for (id, view) in running() {

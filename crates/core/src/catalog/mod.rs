@@ -13,7 +13,9 @@ pub mod name;
 mod physical;
 mod relation;
 mod shadow;
+mod stored_calls;
 mod template_calls;
+mod upstream;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +29,8 @@ pub use self::cpu_limits::{VIEW_CPU_LIMIT, parse_cpu_limit};
 pub use self::evolution::{Constant, Evolution};
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
-pub use self::view::{Cause, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
+pub use self::upstream::UpstreamCache;
+pub use self::view::{Cause, Outgrown, Placement, Reference, Shadow, Sql, SystemColumns, View, ViewState};
 use crate::access::{Acl, Principal, Securable};
 use crate::index::Supply;
 use crate::plan::Plan;
@@ -65,6 +68,8 @@ pub enum Definition {
     Replan(RelationId, Replanned),
     /// Gives a view without state the plan that this release makes of its query.
     Rebind(RelationId, Arc<Plan>),
+    /// Gives a view without state the plan that it has turned out to need during its backfill.
+    Outgrow(Outgrown),
     /// Gives a relation a name that is free. A view that was to replace another has then done so, and a staging one is adopted.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -415,7 +420,8 @@ impl Catalog {
             Definition::Drop(id) => {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
-                Arc::make_mut(&mut self.new_readers).retain(|(read, _), _| read != id);
+                let its_readers = (*id, String::new())..(RelationId(id.0 + 1), String::new());
+                Arc::make_mut(&mut self.new_readers).extract_if(its_readers, |_, _| true).for_each(drop);
                 Arc::make_mut(&mut self.serial_counters).remove(id);
                 self.forget(&Securable::Relation(*id));
             }
@@ -466,6 +472,7 @@ impl Catalog {
             Definition::NoteRefusal(id, bytes) => self.view_mut(*id).refused_with_bytes = (*bytes).try_into().ok(),
             Definition::Replan(id, replanned) => self.view_mut(*id).replan(replanned.clone()),
             Definition::Rebind(id, plan) => self.view_mut(*id).rebind(plan.clone()),
+            Definition::Outgrow(outgrown) => self.view_mut(outgrown.view).outgrow(outgrown),
             Definition::Unseed(id) => self.lowered_again(*id).seeds.clear(),
             Definition::Supply(id, index_candidate, supply) => {
                 self.lowered_again(*id).index_candidates[*index_candidate].supply = supply.clone()
@@ -592,7 +599,7 @@ impl Catalog {
 
     /// Gives the indexes on a relation its columns as they are now, and has its readers lowered for those, unless they are pinned.
     fn update_readers(&mut self, id: RelationId) {
-        let readers = self.views().filter(|(_, view)| !view.is_pinned() && view.plan.upstream().contains(&id));
+        let readers = self.views().filter(|(_, view)| !view.is_pinned() && view.upstream().contains(&id));
         for reader in Vec::from_iter(readers.map(|(reader, _)| reader)) {
             self.lowered_again(reader);
         }
@@ -658,6 +665,7 @@ impl Catalog {
         if keeps_comments {
             changed.comments = self.comments.clone();
         }
+        let dropped = BTreeSet::from_iter(dropped);
         for (id, relation) in self.with_shadows().filter(|(id, _)| !dropped.contains(id)) {
             changed.relations.entry(id).or_insert_with(|| relation.clone());
         }

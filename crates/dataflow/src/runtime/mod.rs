@@ -52,12 +52,14 @@ use seamline_core::{
     Partition, PeerAddress, RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use crate::backfill::ScanPositions;
-use crate::exchange::{Delivery, Exchange};
+use crate::exchange::{Delivery, Exchange, SharingColdTime};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::{EpochBudget, Workload};
+use crate::host::cold_time::ColdTime;
 use crate::host::quota::{Demand, Quota};
 use crate::host::rescan_times::SlowRescans;
 use crate::runtime::background::{Background, give_back, lend};
@@ -107,6 +109,8 @@ pub struct Dataflow {
     partitions: Vec<Partition>,
     catalog: Catalog,
     graphs: Graphs,
+    /// The relations whose graphs have been forgotten since views were last [lowered again](Self::lower_again).
+    unlowered: BTreeSet<RelationId>,
     state: State,
     /// The commit that it has resumed from.
     start: Epoch,
@@ -134,6 +138,7 @@ pub struct Dataflow {
     has_delivered_layers: bool,
     /// See [`EpochReport::joining_time`].
     joining_time: Duration,
+    cold_time: Arc<ColdTime>,
     recent_changes: RecentChanges,
     /// The views that [`Self::idle`] has returned since the last barrier.
     announced: BTreeSet<RelationId>,
@@ -152,6 +157,8 @@ impl Dataflow {
         let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
         let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
+        let cold_time = Arc::new(ColdTime::new(host.store.clone()));
+        let peers = Arc::new(SharingColdTime(peers, cold_time.clone()));
         let exchange = Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() };
         let state =
             State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background);
@@ -159,6 +166,7 @@ impl Dataflow {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
             graphs: Graphs::default(),
+            unlowered: BTreeSet::new(),
             scheduler: Scheduler::new(host.clone(), caller, others, ownership, start, &state),
             state,
             start,
@@ -181,6 +189,7 @@ impl Dataflow {
             failed: BTreeSet::new(),
             has_delivered_layers: false,
             joining_time: Duration::ZERO,
+            cold_time,
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             recent_changes: RecentChanges::default(),
@@ -209,6 +218,7 @@ impl Dataflow {
         self.check_lost_views(&barrier.definitions)?;
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         let _running = self.state.begin_epoch();
+        self.cold_time.begin_epoch();
         self.state.hold_large_merges(barrier.allowance.holds_large_merges);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         self.check_fingerprints()?;
@@ -231,7 +241,8 @@ impl Dataflow {
         let writes_took = began.elapsed();
         let (stopped, view_times) = self.run_flows(barrier, changes, row_count, &demands, puts_took).await?;
         let flows_took = began.elapsed() - writes_took - self.joining_time;
-        let timed = Timed { demands: &demands, puts_took, flows_took, view_times, stopped: &stopped };
+        let cold_time = self.cold_time.read();
+        let timed = Timed { demands: &demands, puts_took, flows_took, cold_time, view_times, stopped: &stopped };
         let is_telling = writes_took + flows_took > EPOCH_DEADLINE / 4 || !barrier.allowance.trial.views.is_empty();
         let view_times = Vec::from_iter(timed.wall_times().filter(|_| is_telling));
         self.pacing.observe(barrier, timed, &self.views);
@@ -268,7 +279,7 @@ impl Dataflow {
         self.report_damage(&mut report).await?;
         report.view_times = view_times;
         report.upkeep_times = self.pacing.take_upkeep_times(|view| self.scheduler.running_steps(view));
-        (report.outgrown, report.failing) = (if barrier.commit { self.outgrown() } else { Vec::new() }, self.failing());
+        (report.outgrown, report.failing) = (self.outgrown(barrier.commit), self.failing());
         let stages = report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done, build.overrun));
         tracing::debug!(
             epoch = barrier.epoch.0,
@@ -291,11 +302,14 @@ impl Dataflow {
 
     /// Keeps backfills going between epochs. Returns the views whose stages a barrier would now end here, each at most once for
     /// each epoch; or an error that ends the generation. It is safe to cancel.
+    ///
+    /// It yields before each pass over the views, so its caller sees a barrier even if some step has always finished by then.
     pub async fn idle(&mut self) -> Result<Vec<RelationId>> {
         if !self.lost_views.is_empty() {
             return std::future::pending().await;
         }
         loop {
+            yield_now().await;
             self.background().advance();
             if let views @ [_, ..] = &self.ending_stages()[..] {
                 self.announced.extend(views);
@@ -426,7 +440,7 @@ impl Dataflow {
             bulk_readers: self.pacing.bulk_readers(demands),
             puts_took,
             trial: barrier.allowance.trial.clone(),
-            is_cold: !self.recent_changes.is_complete(),
+            cold_time: Some(self.cold_time.clone()),
         };
         let budget = &Arc::new(EpochBudget::new(host, workload, barrier.allowance.is_enforced));
         budget.reserve(self.pacing.usual_flows_time);

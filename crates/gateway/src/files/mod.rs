@@ -4,6 +4,7 @@
 //! [decodes](reader) and writes to a staging table.
 
 mod annotated;
+mod calendar;
 mod convert;
 mod export;
 mod external;
@@ -18,12 +19,15 @@ mod pages;
 mod parquet;
 mod pattern;
 mod reader;
+mod row_group;
 mod sources;
+mod spark_commits;
 mod split;
 mod table;
 mod table_storage;
 mod task;
 mod text;
+mod urls;
 mod warehouse;
 
 pub use self::export::Encoder;

@@ -20,7 +20,6 @@ use sqlparser::ast::{
 };
 use sqlparser::tokenizer::Location;
 
-use super::expiry::take_expiry;
 use super::index_key;
 use crate::bind::collation;
 use crate::bind::columns::{FromItem, ItemKind};
@@ -243,8 +242,12 @@ impl<'a> Binder<'a> {
             };
             values.push((column.name.clone(), Scalar::from(column.var).cast(ty).into()));
         }
-        // Its rows are those of this epoch, whatever becomes of the relations that they are read from.
-        self.binding.take();
+        // Its rows are those of this epoch, whatever becomes of the relations that they are read from. But an isolated
+        // transaction is as of its commit, so there its names must still mean what it has read.
+        let level = (self.context.setting)("transaction_isolation");
+        if !matches!(level.as_deref(), Some("repeatable read" | "serializable")) {
+            self.binding.take();
+        }
         let table = self.table(table.rel, values)?;
         let columns = checked(self.columns_of(&table)?)?;
         let relation = Relation::new(self.new_table_name(name)?, columns, Kind::Table { key: Vec::new() });
@@ -382,7 +385,7 @@ impl<'a> Binder<'a> {
         let Some(rejects) = table.source.as_ref().and_then(|_| self.context.catalog.get(table.rejects_id(id))) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" has no source", table.name)));
         };
-        let expiry = take_expiry(rejects, &mut options)?;
+        let expiry = self.changed_expiry(table.rejects_id(id), rejects, &mut options)?;
         refuse([(!options.is_empty(), "an option of a table of rejects other than its retention")])?;
         let (name, to) = (rejects.name.clone(), self.new_name(name)?);
         let rename =
