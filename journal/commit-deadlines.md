@@ -45,4 +45,5 @@ An epoch that hangs is reported by its own worker (`node/worker/watchdog`), sinc
 
 - **Each stuck name costs 4 to 7 s and a recovery.** With one name in sixteen hanging, writes to four workers waited for up to 75 s, as only one generation in four got through. Among 120 workers, one name in a few hundred would do the same. Only an alias would help there.
 - **The first two blockages of a bad minute can meet the same worker and the same kind of object.** Nothing then shows that the store is at fault, and the worker is out for 15 s.
+- **A takeover's notice has one name,** which all leaders must agree on. If the store doesn't take that, no new leader starts.
 - **A worker that computes for ever looks like one large write.** It goes after about 90 s.

@@ -7,8 +7,9 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, RESUME_S, Stream, in_background, patiently, seconds_until
+from harness import PATIENCE_S, RESUME_S, Stream, in_background, patiently, seconds_until, until
 from harness.bucket import Bucket
+from harness.relay import Relay
 
 #: The most that fits in one packet.
 PACKET_BYTES = 1400
@@ -79,3 +80,21 @@ def test_commits_get_past_a_name_for_which_the_bucket_answers_no_request(stack, 
             assert took is not None, f"{hung}: {cluster.states()}"
         assert kind in hung
     assert patiently(cluster.value, "SELECT count(*) FROM t") == 3000
+
+
+def test_a_worker_that_is_told_to_slow_down_for_all_but_its_probes_is_left_out(stack, launch):
+    bucket = stack.enter_context(Bucket())
+    cluster, relay = launch(**bucket.flags(), workers=2), stack.enter_context(Relay(bucket.port))
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    cluster.restart("worker-1", environment={"AWS_ENDPOINT": relay.endpoint})
+    until(lambda: len(cluster.shares()) == 2, "both have partitions")
+
+    def throttle(connection, data, _is_request):
+        path = data.split(b" ", 2)[1].decode() if data.startswith(b"PUT /") else ""
+        if ("/objects/" in path or "/spares/" in path) and PROBES not in path:
+            connection.client.sendall(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+
+    relay.drops = throttle
+    assert seconds_until(lambda: cluster.sql(upsert(100)), PATIENCE_S) is not None, cluster.states()
+    assert cluster.logged("worker-1 is left out")

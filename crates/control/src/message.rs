@@ -220,6 +220,8 @@ pub enum Progress {
     Impasse(Option<RelationId>, Error),
     /// It keeps a commit waiting, and sees no end to that. It says so twice a second.
     Blocked(Blockage),
+    /// An upload that no commit waits for is stuck, for this reason. In another generation its work would get another name.
+    NeedsNewNames(String),
     /// It can't go on, for this reason.
     Failed(String),
     /// How far its part of this source or sink is behind, or that it has no part.

@@ -478,6 +478,7 @@ impl Leader {
                         self.slow_uploads.acquit(link);
                         self.deadlines.note_blockage(now, link, blockage);
                     }
+                    Progress::NeedsNewNames(why) => self.renew_names(link, &why, out),
                     Progress::ProducerResumed => live.recovery.producer_resumed(),
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::StagesEnd(epoch, views) => live.stages_end(epoch, &views),

@@ -64,6 +64,18 @@ impl Leader {
         }
     }
 
+    /// Ends the generation with a commit, as a `member` can't store an object in the background.
+    pub(super) fn renew_names(&mut self, member: LinkId, why: &str, out: &mut Vec<Action>) {
+        if let Phase::Running(live) = &mut self.phase
+            && live.goes_on()
+            && !live.holds_commits()
+        {
+            live.close();
+            let name = &self.roster.nodes[&member].introduction.name;
+            out.push(Action::Warn(format!("the generation ends, as {name} can't store an object: {why}")));
+        }
+    }
+
     /// Quarantines a worker that passes its probes.
     fn leave_out(&mut self, now: Duration, worker: LinkId, why: String) {
         self.deadlines.remove(worker);

@@ -76,8 +76,8 @@ use snapshots::Snapshots;
 const TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
-/// How long a drain waits for the new owners' caches, and how long in all.
-const MAX_DRAIN_WARMING: Duration = Duration::from_secs(15);
+/// How long a drain waits for the new owners' caches, and how long in all. The rest is for two commits of a busy cluster.
+const MAX_DRAIN_WARMING: Duration = Duration::from_secs(13);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT_WITHOUT_LEADER: Duration = Duration::from_secs(3);
 

@@ -48,6 +48,9 @@ impl Shared {
             });
             let blockage = assignment.watchdog.read(&self.host, self.environment.process_time).or(of_upload);
             blockage.into_iter().for_each(|blockage| assignment.leader.report(Progress::Blocked(blockage)));
+            if let Some(StuckUpload { why, .. }) = store.bucket().in_background().stuck_upload() {
+                assignment.leader.report(Progress::NeedsNewNames(why));
+            }
         }
         let speed = self.speedometer.read(self.left_out.borrow().is_some());
         speed.into_iter().for_each(|speed| leader.post(&ToLeader::Speed(speed)));

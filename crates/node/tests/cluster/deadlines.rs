@@ -275,6 +275,15 @@ async fn one_name_of_a_workers_that_the_store_never_takes_costs_one_generation_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_merge_whose_name_the_store_never_takes_is_made_again_and_holds_up_no_write() {
+    let mut cluster = Writing::start(&["a"]).await;
+    afflict_one_name(|it| it.object().is_some() && it.bytes > 16 * ROWS as usize, HANGS);
+    let seen = cluster.write_for(MINUTE / 2, &["a"]).await;
+    assert!(seen.longest_wait < RESUME / 5 && seen.generations.len() == 2, "{seen:?}");
+    cluster.assert_whole().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_leader_gives_a_catalog_or_a_copy_of_the_log_another_name() {
     let names: [Filter; 2] = [|it| it.object().is_some(), |it| it.path.starts_with("commits/")];
     for (is_chosen, fate) in names.into_iter().flat_map(|it| [(it, HANGS), (it, REFUSED)]) {

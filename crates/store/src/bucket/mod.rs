@@ -121,7 +121,8 @@ pub struct Bucket {
     urgent_uploads: Arc<Watch>,
     /// When one of those last succeeded after it was overdue.
     slow_upload_ended_at: Arc<Mutex<Option<Instant>>>,
-    comparison: Arc<Comparison>,
+    /// For each [`Priority`].
+    comparisons: Arc<[Comparison; 2]>,
     timing: Arc<Timing>,
     /// The cluster that it is bound to.
     cluster: Arc<OnceLock<ClusterId>>,
@@ -174,7 +175,7 @@ impl Bucket {
             watch: Arc::default(),
             urgent_uploads: Arc::default(),
             slow_upload_ended_at: Arc::default(),
-            comparison: Arc::default(),
+            comparisons: Arc::default(),
             timing: Arc::default(),
             cluster: Arc::default(),
             term: Arc::default(),

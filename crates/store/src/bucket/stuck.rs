@@ -8,9 +8,13 @@
 //!
 //! > An upload is *stuck* if, three times in a row, a twin was stored, and an attempt that followed it was not, in thrice the time.
 //!
+//! No commit waits for the upload of a merge, a backfill or a load, but writers and new views do in the end. So those are compared too,
+//! only later.
+//!
 //! An outage stores no twin. Over a narrow link a twin takes as long as the upload, and begins later.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -22,15 +26,17 @@ use seamline_core::{ObjectName, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::attempts::Attempts;
-use super::hedge::Direction;
+use super::hedge::{Direction, Priority};
 use super::{Bucket, METADATA_REPLICAS, OBJECTS};
 use crate::retry;
 use crate::watch::OVERDUE;
 
 /// How many twins must overtake an upload, and how many times as long as a twin each attempt is given.
 const ROUNDS: u32 = 3;
+/// For each [`Priority`], the age from which an upload is compared with twins.
+const COMPARED_AFTER: [Duration; 2] = [OVERDUE, Duration::from_secs(10)];
 
-/// An upload that a commit waits for, and that the store doesn't take although it takes others of that size.
+/// An upload that the store doesn't take although it takes others of that size.
 #[derive(Clone, Debug)]
 pub struct StuckUpload {
     /// When it began.
@@ -43,7 +49,7 @@ pub struct StuckUpload {
     pub why: String,
 }
 
-/// The comparison of an overdue upload with its twins. There is one at a time.
+/// The comparison of an overdue upload with its twins. There is one at a time for each [`Priority`].
 #[derive(Debug, Default)]
 pub(super) struct Comparison {
     turn: tokio::sync::Mutex<()>,
@@ -78,16 +84,21 @@ impl Drop for Withdrawal<'_> {
 }
 
 impl Bucket {
-    /// The upload that is stuck, if one is.
+    /// The upload of its priority that is stuck, if one is.
     pub fn stuck_upload(&self) -> Option<StuckUpload> {
-        if let Finding::Stuck(upload) = &*self.comparison.finding.lock() { Some(upload.clone()) } else { None }
+        if let Finding::Stuck(upload) = &*self.comparison().finding.lock() { Some(upload.clone()) } else { None }
     }
 
-    /// Stores an object that a commit waits for, however long that takes, with a metadata replica if it `is_vital`.
-    pub(crate) async fn put_for_commit(&self, object: ObjectName, bytes: &Bytes, is_vital: bool) -> Result<()> {
-        let (name, row_bytes) = (&object.to_string(), if is_vital { 0 } else { bytes.len() as u64 });
+    pub(super) fn comparison(&self) -> &Comparison {
+        &self.comparisons[self.priority as usize]
+    }
+
+    /// Stores a worker's object, however long that takes, with a metadata replica if it `is_vital`.
+    pub(crate) async fn put_until_stored(&self, object: ObjectName, bytes: &Bytes, is_vital: bool) -> Result<()> {
+        let is_of_rows = !is_vital && matches!(self.priority, Priority::Foreground);
+        let (name, row_bytes) = (&object.to_string(), if is_of_rows { bytes.len() as u64 } else { 0 });
         let put = |folder| async move {
-            let _kind = self.comparison.kinds[usize::from(is_vital) + usize::from(folder != OBJECTS)].clone();
+            let _kind = self.comparison().kinds[usize::from(is_vital) + usize::from(folder != OBJECTS)].clone();
             tokio::select! {
                 biased;
                 stored = retry(|| self.put_file(folder, name, bytes.clone())) => stored,
@@ -102,9 +113,9 @@ impl Bucket {
     /// Finds out whether the upload of `bytes` to `path` is stuck. Returns only if an attempt of its own has stored them.
     async fn compare_with_twins(&self, path: Path, bytes: &Bytes, row_bytes: u64) {
         let (since, len, client) = (Instant::now(), bytes.len() as u64, self.client_for(1));
-        sleep(OVERDUE).await;
-        let _turn = self.comparison.turn.lock().await;
-        let (finding, _withdrawal) = (&self.comparison.finding, Withdrawal(&self.comparison));
+        sleep(COMPARED_AFTER[self.priority as usize]).await;
+        let _turn = self.comparison().turn.lock().await;
+        let (finding, _withdrawal) = (&self.comparison().finding, Withdrawal(self.comparison()));
         let put_twin = |number: u32| {
             let name =
                 ObjectName::of_probe(u64::from(crc32fast::hash(path.as_ref().as_bytes())) << 32 | u64::from(number));
@@ -145,7 +156,7 @@ impl Bucket {
         let fate = refusal.map_or_else(|| "doesn't answer".into(), |error| format!("answers: {error}"));
         let why = format!("the store takes other objects from it, but for {path} it {fate}");
         let kinds =
-            self.comparison.kinds.iter().fold(0, |bits, kind| bits << 1 | u8::from(Arc::strong_count(kind) > 1));
+            self.comparison().kinds.iter().fold(0, |bits, kind| bits << 1 | u8::from(Arc::strong_count(kind) > 1));
         *finding.lock() = Finding::Stuck(StuckUpload { since, row_bytes, kinds, why });
         while repeats.next().await.is_err() {}
     }
@@ -174,10 +185,10 @@ impl Bucket {
         }
     }
 
-    /// Returns once a request of so many `bytes`, which began at `since`, has had time for a hedge too.
+    /// Returns once a request of so many `bytes`, which began at `since`, has had time for a hedge too. A store that asks to
+    /// slow down is no reason to wait, as it may do so for these very names.
     pub(super) async fn until_worth_another_name(&self, bytes: u64, since: Instant) {
         let timeout = || self.traffic[Direction::Upload as usize].timeout(self.priority, bytes) + OVERDUE;
         Box::pin(self.until_lost(bytes, since, timeout)).await;
-        self.until_unthrottled(Direction::Upload).await;
     }
 }

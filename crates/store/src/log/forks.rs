@@ -22,7 +22,8 @@ impl Mirror {
     /// Stores the copy of a takeover's `entry`, and its notice.
     pub async fn announce_takeover(&self, entry: &Entry) -> Result<()> {
         let name = notice_name(entry.number);
-        futures::try_join!(self.copy(entry), self.bucket.put_file(TAKEOVERS, &name, Bytes::new())).map(drop)
+        futures::try_join!(self.copy_under_any_name(entry), self.bucket.put_file(TAKEOVERS, &name, Bytes::new()))
+            .map(drop)
     }
 
     /// Whether a takeover has been announced for the entry of this `number`. It asks until the bucket answers.
@@ -42,7 +43,8 @@ impl Mirror {
         let own = file_name(takeover.number, &encode(takeover));
         let progress = self.progress_since(last, Some(&own)).await?;
         if progress == Progress::Foreign {
-            self.bucket.delete_file(FOLDER, &own).await?;
+            let names = self.files_from(takeover.number).await?.into_iter().map(|(_, name)| name);
+            self.bucket.delete_files(FOLDER, names.filter(|name| name.starts_with(&own)).collect()).await?;
         }
         Ok(progress == Progress::None)
     }
@@ -59,7 +61,8 @@ impl Mirror {
         if files.iter().any(|(it, _)| *it > number + 1) {
             return Ok(Progress::Unknown);
         }
-        let numbered = |number| Vec::from_iter(files.iter().filter(|it| it.0 == number && own != Some(&it.1)));
+        let is_own = |name: &str| own.is_some_and(|own| name.starts_with(own));
+        let numbered = |number| Vec::from_iter(files.iter().filter(|it| it.0 == number && !is_own(&it.1)));
         let mut progress = Progress::None;
         for (_, name) in numbered(number + 1) {
             let Some(rival) = self.sound_copy(name).await? else { continue };

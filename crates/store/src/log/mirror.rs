@@ -68,7 +68,7 @@ impl Mirror {
         self.bucket.put_file(FOLDER, &file_name(entry.number, &bytes), bytes.into()).await
     }
 
-    /// The same for an entry that is no takeover. If the bucket doesn't take the copy's name, a number is appended to that.
+    /// The same for a leader. If the bucket doesn't take the copy's name, a number is appended to that.
     pub async fn copy_under_any_name(&self, entry: &Entry) -> Result<()> {
         let bytes = &Bytes::from(encode(entry));
         let first = &file_name(entry.number, bytes);

@@ -107,7 +107,7 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     });
     let put_changelog_segments = async {
         let Some((name, bytes)) = &checkpoint.changelog_segments else { return Ok(()) };
-        objects.store.bucket().put_for_commit(**name, bytes, true).await?;
+        objects.store.bucket().put_until_stored(**name, bytes, true).await?;
         objects.stored.lock().push(**name);
         Ok(())
     };

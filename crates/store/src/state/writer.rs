@@ -392,13 +392,7 @@ impl Writer<'_> {
             self.lengths.get(&name).filter(|_| self.errand != Errand::Ship).map(|&len| bytes.slice(..len as usize));
         store.disk.heat((self.heats && rows.is_some()).then_some(name));
         self.uploads.spawn(async move {
-            let upload = async {
-                match (is_awaited, is_vital) {
-                    (true, _) => bucket.put_for_commit(name, &bytes, is_vital).await,
-                    (false, true) => retry(|| bucket.put_vital(name, bytes.clone())).await,
-                    (false, false) => retry(|| bucket.put(name, bytes.clone())).await,
-                }
-            };
+            let upload = bucket.put_until_stored(name, &bytes, is_vital);
             let urgency = if is_awaited { Urgency::Foreground } else { Urgency::Background };
             let keep = OptionFuture::from(rows.map(|rows| store.disk.write(name, vec![(0, rows)], urgency)));
             futures::join!(upload, keep).0.map(|()| stored.lock().push(name))

@@ -241,7 +241,7 @@ impl Bucket {
         let is_refused = has_failed || self.throttles.0[Direction::Upload as usize].is_on();
         let classes = self.traffic[Direction::Upload as usize].classes.iter();
         let bytes = classes.map(|class| class.bytes_in_flight.load(Ordering::Relaxed)).sum();
-        (self.folder.is_none() && !is_refused && !self.comparison.clears_the_path()).then_some((age, bytes))
+        (self.folder.is_none() && !is_refused && !self.comparison().clears_the_path()).then_some((age, bytes))
     }
 
     /// Returns once a request of `bytes`, whose attempts have these `signs` of progress, is to fail.
@@ -350,7 +350,7 @@ impl Bucket {
     }
 
     /// Waits while the store asks to slow down. The client repeats such requests by itself, so they are anything but silent.
-    pub(super) async fn until_unthrottled(&self, direction: Direction) {
+    async fn until_unthrottled(&self, direction: Direction) {
         while self.throttles.0[direction as usize].is_on() {
             sleep(MIN_TIMEOUT).await;
         }
