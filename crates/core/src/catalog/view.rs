@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::physical::{PhysicalPlan, Replanned};
+use super::upstream::UpstreamCache;
 use crate::index::{Index, IndexCandidate, Supply, Truncation};
 use crate::plan::Plan;
 use crate::seed::Seed;
@@ -131,7 +132,7 @@ pub struct View {
     pub physical: Option<Arc<PhysicalPlan>>,
     /// If it is [pinned](Self::is_pinned), the index candidates that it has when it is next built.
     pub next_index_candidates: Option<Vec<IndexCandidate>>,
-    /// The key of its stored rows, if it has ever been pinned. Its readers were planned for that key.
+    /// The key of its stored rows, if it has ever been pinned, or has outgrown a plan unfinished. Its readers were planned for that key.
     pub pinned_key: Option<Vec<usize>>,
     /// Tells the worker that passes on its creation to list no seeds. It is neither stored nor sent.
     #[serde(skip)]
@@ -139,6 +140,9 @@ pub struct View {
     /// Tells the leader that an earlier release may have made its plan wrongly. Migration sets it, and it is not stored.
     #[serde(skip)]
     pub may_be_misplanned: bool,
+    /// See [`Self::upstream`]. It is neither stored nor sent.
+    #[serde(skip)]
+    pub upstream_cache: UpstreamCache,
 }
 
 impl View {
@@ -172,7 +176,13 @@ impl View {
             pinned_key: None,
             refuses_seeds: false,
             may_be_misplanned: false,
+            upstream_cache: UpstreamCache::default(),
         }
+    }
+
+    /// The tables and views that its plan reads, each once.
+    pub fn upstream(&self) -> Vec<RelationId> {
+        self.upstream_cache.of(&self.plan)
     }
 
     /// Whether it is backfilling or ready.
@@ -204,6 +214,19 @@ impl View {
         self.index_candidates.clear();
         self.truncations.clear();
         self.skews.clear();
+    }
+
+    pub(super) fn outgrow(&mut self, outgrown: &Outgrown) {
+        assert!(!self.has_state(), "a view's state is that of its plan");
+        // An inherited key would say that a replacement is to take over readers.
+        let (inherited_key, pinned_key) = (self.inherited_key.take(), Some(outgrown.key.clone()));
+        *self = Self { inherited_key, pinned_key, ..self.replanned(outgrown) };
+    }
+
+    /// The same view with the plan that a worker has found it to need.
+    pub fn replanned(&self, Outgrown { key, needs_levels, index_candidates, skews, .. }: &Outgrown) -> Self {
+        let new = if *needs_levels { self.deepened(key.clone()) } else { self.without_broadcasts(key.clone()) };
+        Self { index_candidates: index_candidates.clone(), skews: skews.clone(), ..new }
     }
 
     pub(super) fn replan(&mut self, Replanned { index_candidates, key }: Replanned) {
@@ -268,6 +291,21 @@ impl View {
             if let Supply::Shared(index) = index_candidate.supply { Some(index) } else { None }
         })
     }
+}
+
+/// A view whose broadcast joins have become too large on one worker, or whose recursion is running out of levels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgrown {
+    /// The view.
+    pub view: RelationId,
+    /// The key of its stored rows.
+    pub key: Vec<usize>,
+    /// Whether it is to be [deepened](View::deepened), and not to go [without broadcasts](View::without_broadcasts).
+    pub needs_levels: bool,
+    /// The index candidates that it would then have.
+    pub index_candidates: Vec<IndexCandidate>,
+    /// The skews with which those were listed.
+    pub skews: Vec<Skew>,
 }
 
 /// What makes a view a *shadow*: one without a name, in which another is built again.

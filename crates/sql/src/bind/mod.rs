@@ -36,6 +36,7 @@ use sqlparser::tokenizer::Location;
 
 use self::columns::Name;
 use self::expr::coerce::Value;
+pub use self::expr::function::yields_to_users;
 use self::expr::subquery::Subquery;
 use self::expr::zone::Zones;
 use self::query::group::Key;
@@ -156,6 +157,8 @@ pub struct Binder<'a> {
     in_view: bool,
     /// The existing view whose query is being bound again, with the types that its columns had then.
     rebound: Option<RelationId>,
+    /// The view whose query is being bound from the catalog, and whose owner so reads what that names.
+    reading_view: Option<RelationId>,
     /// Whether comparisons stay as they are written, where a view's would be rewritten. `VERIFY` takes no rewrite on trust.
     is_as_written: bool,
     /// What `now()` is, outside views.
@@ -228,6 +231,8 @@ struct Scope {
     reads: usize,
     /// What `GROUP BY` groups by, once that is bound.
     group_keys: Vec<Key>,
+    /// Whether numbers become `numeric` just where they do in PostgreSQL, so that keys are matched as they are there.
+    has_plain_numerics: bool,
     /// Each table's primary key, and all its columns.
     keys: Vec<(Vec<Id>, Vec<Var>)>,
     /// The columns that an outer join pads with NULL, and those of them that are NULL only then.
@@ -269,6 +274,7 @@ impl<'a> Binder<'a> {
             now_parameter: None,
             in_view: false,
             rebound: None,
+            reading_view: None,
             is_as_written: false,
             now: context.now,
             zones: Zones::all((context.setting)("timezone")),
@@ -333,6 +339,7 @@ impl<'a> Binder<'a> {
             Syntax::Copy { table, columns, path: Some(path), options } => {
                 let mut target = self.target(table, columns, Privileges::INSERT)?;
                 let (style, options, lake_table) = copy::style_of_files(path, options, &target)?;
+                self.guard_retention_of_load(&mut target);
                 self.add_fallbacks(&mut target);
                 self.add_defaults(&mut target)?;
                 self.need_to_replace(&mut target)?;
@@ -503,7 +510,7 @@ impl<'a> Binder<'a> {
                 if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
                     return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
                 }
-                let expiry = take_expiry(target.1, &mut options)?;
+                let expiry = self.changed_expiry(target.0, target.1, &mut options)?;
                 if !options.is_empty() {
                     return Err(unsupported("an option of a table other than its retention"));
                 }
@@ -538,6 +545,9 @@ impl<'a> Binder<'a> {
         table.rel.share_volatile_calls();
         if self.in_view {
             table.rel.coarsen_clocks(&mut self.ids);
+        }
+        if self.in_view || self.rebound.is_some() {
+            table.rel.seal_against_growing_values();
         }
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();

@@ -9,6 +9,7 @@
 
 mod backlog;
 mod compaction;
+mod damage;
 mod fences;
 mod flush;
 mod fuel;
@@ -385,6 +386,11 @@ impl State {
     /// The last epoch of this generation that has changed any of a relation's arrangements.
     pub fn last_change_of(&self, relation: RelationId) -> Option<Epoch> {
         self.last_changes.get(&relation).copied()
+    }
+
+    /// Counts a relation as changed in `epoch`, even if it has no rows, as when it has been built anew.
+    pub fn note_change(&mut self, relation: RelationId, epoch: Epoch) {
+        self.last_changes.insert(relation, epoch);
     }
 
     /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as its retention
