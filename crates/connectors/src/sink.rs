@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use seamline_core::access::Principal;
 use seamline_core::catalog::Relation;
@@ -22,6 +23,8 @@ use crate::vault::Vault;
 
 /// For how long a destination can be away, and still be sent only what it has missed.
 pub const RETENTION: Duration = Duration::from_secs(600);
+/// What a sink reports of a destination that others hold up. That may last for any time, so it extends no retention.
+pub const BLOCKED: &str = "has waited for a lock";
 /// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
 const QUIET: Duration = Duration::from_secs(5);
 
@@ -121,7 +124,8 @@ async fn send_commits(
         // A sink's readers are unknown, so they count as having no rights of their own.
         Rights::of(snapshot.catalog(), Principal::Public).require_beneath(id)?;
         snapshot.catalog().upstream_types(&sink)?;
-        let retain = |span| retained(job, cluster, id, span);
+        let is_blocked = || job.trouble(id).is_some_and(|reason| reason.contains(BLOCKED));
+        let retain = |span| OptionFuture::from((!is_blocked()).then(|| retained(job, cluster, id, span)));
         if outlasting(retention, retain, destination.advance(&snapshot, &sink)).await? {
             stored.set(None).await;
             job.report(id, None);

@@ -29,6 +29,7 @@ use crate::postgres::TIMEOUT;
 use crate::postgres::connection::{Connection, Purpose, is_transient, within};
 use crate::postgres::path::on_trusted_path;
 use crate::postgres::wire::violation;
+use crate::sink::BLOCKED;
 
 /// The pause after an audit, as a multiple of the time that it took.
 const AUDIT_PAUSE: u32 = 20;
@@ -457,7 +458,7 @@ async fn watch(settings: &Settings, report: Report<'_>) -> Error {
             Connection::open(&settings.database, Purpose::Sql).await?.column(&statements::activity(settings)).await
         };
         let doing = match within(TIMEOUT, probe).await.map(|mut waits| waits.pop()) {
-            Ok(Some(wait)) if wait == "Lock" => "has waited for a lock",
+            Ok(Some(wait)) if wait == "Lock" => BLOCKED,
             Ok(Some(_)) => "has been at work on one statement",
             Ok(None) => return DOWN.error("the receiver's answer has been lost"),
             Err(error) if error.state == TOO_MANY_CONNECTIONS => "hasn't answered",
