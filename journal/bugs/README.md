@@ -1,4 +1,4 @@
-# Bugs that have been fixed
+# Bugs
 
 One file for each: how it showed, its cause, the fix and its cost, where else the cause was looked for, and the tests. Older ones are together in
 [bugs.md](../bugs.md), and the open ones are in [the known issues](../../docs/known-issues.md).
@@ -96,6 +96,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
 - [A copy showed its followed tables as running](a-copy-said-it-was-following.md)
 - [A copy that a truncation had ended was held against the next one](ended-copy-counted-against-the-next.md)
+- [A damaged spill file was reported as a full disk](damaged-spill-called-full.md)
 - [A damaged table's sinks stayed down after its truncation](sink-of-a-truncated-damaged-table.md)
 - [A date without a year was stored as an error's text](date-without-a-year.md)
 - [A default changed its value when its column got a time zone](default-read-as-a-wider-type.md)
@@ -210,6 +211,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A second producer's overload passed for a flood](second-producer-passed-for-a-flood.md)
 - [A serial number collided with a key of its own block](serial-met-its-own-block.md)
 - [A serial number replaced a row](serial-replaced-a-row.md)
+- [A serializable `CREATE TABLE AS` missed that its table was swapped](create-table-as-missed-a-swap.md)
 - [A serializable statement ran without isolation](isolation-not-honoured.md)
 - [A serializable string forgot its reads at an early commit](string-forgot-its-reads.md)
 - [A serializable string forgot its reads of a table that it had written](string-forgot-what-it-had-written.md)
@@ -543,6 +545,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [The places of wide rows were kept whole, by runs and by backfills](places-as-large-as-rows.md)
 - [The planner's sample refused a view that fits](sample-refused-a-view.md)
 - [The planner's samples took a small worker past its memory](samples-of-wide-rows.md)
+- [The proxy of `seamline chaos` held up nodes that were not cut off](chaos-proxy-held-up-sound-nodes.md)
 - [The read set forgot reads at a new index, and missed a swap](read-set-missed-names-and-indexes.md)
 - [The rebuild of an outgrown view waited behind the work that it was to end](shadow-waited-behind-its-own-view.md)
 - [The schema in `live.orders.id` was ignored](schema-before-a-column.md)
@@ -637,3 +640,28 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`truncated_at` brought back the rows of an incremental snapshot](truncated-at-kept-a-snapshot.md)
 - [`up` gave a node up after one failed start](up-gave-a-node-up.md)
 - [`upper('Montréal')` was `MONTRéAL`, and `ILIKE` missed it](letters-outside-ascii.md)
+
+## Open
+
+The [known issues](../../docs/known-issues.md) say what to do about each.
+
+- [A serializable `CREATE TABLE AS` commits an outdated read](serializable-create-table-as.md)
+- [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
+- [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)
+- [One role's `view_cpu_limit` blocks all large writes to a shared table](owners-limit-blocks-writers.md)
+- [`now()` in a recursive term makes a view unreadable for a minute](now-in-a-recursive-term.md)
+- [Bands and as-of joins form all pairs in common spellings](bands-in-other-spellings.md)
+- [`view_cpu_limit` is hardly enforced for rows that SQL writes](owners-limit-misses-statements.md)
+- [`SELECT` and `VERIFY` form all pairs for as-of, band and `OR` joins](reads-form-all-pairs.md)
+- [Three kinds of read get `53200` in place of spilling](reads-that-do-not-spill.md)
+- [A `LIMIT` doesn't end an endless recursion that is joined](endless-recursion-under-a-join.md)
+- [A load into a keyed table is thrown away if a worker leaves at its end](keyed-load-lost-at-its-end.md)
+- [An update of an expired row makes a Debezium table unreadable](update-of-an-expired-row.md)
+- [Damage to what an interrupted backup has copied fails all later backups](damage-in-an-interrupted-backup.md)
+- [A coordinator with a wrong store is ready](ready-with-a-wrong-store.md)
+- [A dump can't restore a `TABLESAMPLE` view once its table has gained a column](dump-of-a-sample.md)
+- [A dump can't restore a Kafka table whose option names a dropped column](dump-names-a-dropped-column.md)
+- [`SHOW FAILING ROWS` misses a recursion's rows, and repeats others](failing-rows-missed-or-repeated.md)
+- [A view with a reader can be replaced with other columns only so often](replacements-use-up-columns.md)
+- [The Helm chart's waits and guards fail in common set-ups](faults-of-the-chart.md)
+- [The documents disagree in some corners](documents-that-disagree.md)
