@@ -67,6 +67,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A block's `INSERT` was refused at middling sizes](middling-insert-refused.md)
 - [A block's statements didn't see its earlier definitions](block-blind-to-itself.md)
 - [A broadcast join on a costly key was replaced too late](costly-key-estimated-as-cheap.md)
+- [A built-in function was called in place of a user's that fits better](built-in-came-before-a-better-function.md)
 - [A bulk statement gave a false count](passed-on-bulk-count.md)
 - [A bulk statement met rows that its transaction had replaced](bulk-statement-met-replaced-rows.md)
 - [A cancel request was lost, or stopped the next statement](cancel-request-lost-or-late.md)
@@ -91,6 +92,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A coordinator that held little took hundreds of MiB](coordinator-took-huge-pages.md)
 - [A coordinator that restarted while its store was unmounted founded a new cluster](cluster-founded-on-a-mount-point.md)
 - [A coordinator that slept through a rebuild went on with the old log](two-logs-after-a-rebuild.md)
+- [A copy held up every `CREATE INDEX CONCURRENTLY` in its database](copy-held-up-concurrent-migrations.md)
 - [A copy never ended on a table with frequent DDL](copy-that-never-ended.md)
 - [A copy of a copy adopted its sources for the first copy](adopted-for-the-first-copy.md)
 - [A copy of a store reached the nodes of its original](a-copy-reaches-its-original.md)
@@ -188,6 +190,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [A recursive view's subscribers were ended by its replacement, or by a jump in its depth](recursion-replaced-without-its-levels.md)
 - [A registry's reused id had messages read by the wrong schema](registry-reused-an-id.md)
 - [A regular expression's range went by Unicode, whatever upstream's encoding](ranges-in-another-encoding.md)
+- [A renamed column gave false NULLs in another worker's partition](lost-column-in-another-workers-partition.md)
 - [A replacement got a false `2BP01` if its view had just got its first reader](replacement-met-a-first-reader.md)
 - [A replacement waited for an unrelated one](replacements-took-turns.md)
 - [A replacement was refused for computing a `numeric` in another way](replacement-with-other-digits.md)
@@ -357,6 +360,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [An array that became large in a gap turned NULL](array-grown-in-a-gap.md)
 - [An edit could be postponed for as long as others kept coming](postponed-edit-starved.md)
 - [An empty select list hid an outer column named `?column?`](empty-select-hid-a-column.md)
+- [An epoch lacked the rows of a partition that came and went within one check](partition-came-and-went-within-a-check.md)
 - [An error in one view's work restarted the cluster for ever](one-views-error-restarts-the-cluster.md)
 - [An error under a savepoint closed the portals from before it](error-closed-earlier-portals.md)
 - [An export misreported its outcome](export-outcomes.md)
@@ -417,6 +421,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Faults got views refused, or put their refusal off for ever](faults-and-a-views-clock.md)
 - [Floods that began together overfilled an intake](floods-that-began-together.md)
 - [Following a table could make its updates fail on PostgreSQL 18](generated-column-in-a-full-identity.md)
+- [Following a table made upstream refuse the updates of one of its partitions](partition-without-a-primary-key.md)
 - [Freed memory took a small worker past its `--memory`](freed-memory-stayed-resident.md)
 - [From Debezium, `interval[]` was always NULL, and a point had Java's digits](debezium-intervals-and-points.md)
 - [From its second execution, a query ignored `LIMIT try_cast($2 AS int)`](kept-plan-ignored-a-limit.md)
@@ -514,6 +519,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [TRUNCATE of a small table with many views stopped all commits](truncate-under-many-views.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
+- [Tables that Debezium routes to one topic lost rows](routed-tables-shared-a-key.md)
 - [Temporary tables outlived a drain, and others saw their names](temporary-tables-outlived-a-drain.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
@@ -615,6 +621,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [`IF NOT EXISTS` didn't wait in a block with another change](if-not-exists-in-a-block.md)
 - [`IS NULL` of a followed composite value ignored its fields](null-test-of-a-composite.md)
 - [`REFRESH TABLE` succeeded, but the old table was still followed](refresh-table-undone.md)
+- [`REINDEX CONCURRENTLY` had a table copied again](reindex-caused-a-second-copy.md)
 - [`RESTART IDENTITY` was ignored](restart-identity-ignored.md)
 - [`REVOKE USAGE` missed what was open on a renamed schema](usage-went-by-an-old-name.md)
 - [`SHOW CREATE` gave a view another function](show-create-called-a-later-function.md)
