@@ -1,9 +1,8 @@
 """A serializable `CREATE TABLE AS` rests on the names in its query, as any other read does."""
 
-import contextlib
-
-import psycopg
 import pytest
+
+from harness.pipelines import pipeline
 
 SWAPS = {
     "table": ("live", "ALTER TABLE live RENAME TO old; ALTER TABLE staged RENAME TO live"),
@@ -20,9 +19,6 @@ def test_a_table_is_not_filled_from_what_its_query_no_longer_names(launch, name,
     )
     with cluster.connect() as connection:
         connection.execute("SET default_transaction_isolation = serializable")
-        with contextlib.suppress(psycopg.errors.SerializationFailure), connection.pipeline():
-            connection.execute(f"CREATE TABLE archive AS SELECT * FROM {name}")
-            assert connection.execute("SELECT count(*) FROM archive").fetchall() == [(1,)]
-            cluster.sql(swap)
-            connection.execute("INSERT INTO log VALUES (1)")
+        statements = [f"CREATE TABLE archive AS SELECT * FROM {name}", "INSERT INTO log VALUES (1)"]
+        assert pipeline(connection, statements, {0: lambda: cluster.sql(swap)}) == "40001"
     assert cluster.sql("SELECT to_regclass('archive')::text, count(*) FROM log") == [(None, 0)]

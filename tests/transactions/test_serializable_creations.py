@@ -6,8 +6,13 @@ import psycopg
 import pytest
 
 from harness import in_background, until
+from harness.pipelines import pipeline
 
 SERIALIZABLE = "SET default_transaction_isolation = serializable"
+
+
+def add_an_order(cluster):
+    cluster.sql(SERIALIZABLE, "INSERT INTO orders VALUES (2); DROP TABLE IF EXISTS cache", worker=1)
 
 
 @pytest.mark.parametrize("also_writes", [True, False])
@@ -18,24 +23,21 @@ def test_a_create_table_as_is_serializable_with_a_drop_if_exists(launch, also_wr
     cluster.sql("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE fills (n int); INSERT INTO orders VALUES (1)")
     with cluster.connect() as filler:
         filler.execute(SERIALIZABLE)
-        with contextlib.suppress(psycopg.errors.SerializationFailure), filler.pipeline():
-            filler.execute("CREATE TABLE cache AS SELECT count(*) AS n FROM orders")
-            assert filler.execute("SELECT n FROM cache").fetchall() == [(1,)]
-            cluster.sql(SERIALIZABLE, "INSERT INTO orders VALUES (2); DROP TABLE IF EXISTS cache", worker=1)
-            if also_writes:
-                filler.execute("INSERT INTO fills VALUES (1)")
-    with contextlib.suppress(psycopg.errors.UndefinedTable):
-        assert cluster.value("SELECT n FROM cache") == 2
+        statements = ["CREATE TABLE cache AS SELECT count(*) AS n FROM orders"]
+        statements += ["INSERT INTO fills VALUES (1)"] * also_writes
+        assert pipeline(filler, statements, {0: lambda: add_an_order(cluster)}) == "40001"
+    assert cluster.value("SELECT to_regclass('cache')") is None
 
 
 def test_so_is_one_that_is_sent_alone(launch):
     cluster = launch(workers=2)
     cluster.sql("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
-    fill = "CREATE TABLE cache AS SELECT count(*) AS n FROM orders WHERE pg_sleep(1.5)::text = ''"
+    slow = "SELECT max(md5(n::text)) FROM generate_series(1, 2000000) n"
+    fill = f"CREATE TABLE cache AS SELECT count(*) AS n, ({slow}) FROM orders"
     filling = in_background(cluster.sql, SERIALIZABLE, fill)
     is_active = "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'CREATE%'"
     until(lambda: filling.done() or cluster.sql(is_active), "it has begun")
-    cluster.sql(SERIALIZABLE, "INSERT INTO orders VALUES (2); DROP TABLE IF EXISTS cache", worker=1)
+    add_an_order(cluster)
     filling.result()
     with contextlib.suppress(psycopg.errors.UndefinedTable):
         assert cluster.value("SELECT n FROM cache") == 2
