@@ -48,6 +48,7 @@ mod tests;
 mod thread;
 mod tombstones;
 mod upgrade;
+mod upstream_table;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::format::json;

@@ -16,10 +16,10 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Put, Replay};
 use seamline_core::{RelationId, Result};
 
-use super::routed::UpstreamTable;
 use super::row_key::RowKey;
 use super::settings::{Settings, partition_of};
 use super::stamps::{Place, Stamp};
+use super::upstream_table::UpstreamTable;
 use super::{share, stop};
 use crate::job::Job;
 use crate::rows::shortened;

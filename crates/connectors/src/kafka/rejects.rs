@@ -23,10 +23,11 @@ use super::decode::Decoded;
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Deleted, Incomplete, Replaced};
 use super::reject::{Reject, RejectsTable};
-use super::routed::{Displaced, SHARED_KEY, UpstreamTable};
+use super::routed::{Displaced, SHARED_KEY};
 use super::row_key::{RowKey, row_keys};
 use super::share;
 use super::stamps::{Arrival, Place, Stamp, Stamps};
+use super::upstream_table::UpstreamTable;
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.

@@ -10,37 +10,12 @@ use std::collections::HashMap;
 
 use super::row_key::RowKey;
 use super::stamps::{BYTES_PER_KEY, Place};
+use super::upstream_table::UpstreamTable;
 
 pub const SHARED_KEY: &str = "two upstream tables that are routed to this topic have a row with this message's key, so \
     one of the rows is missing here. Follow each table by a topic of its own, and combine them in a view. If the table was \
     only renamed, or their keys are distinct by now, have those rows sent again, send a tombstone for each that is gone, and \
     delete these rejects";
-
-/// A digest of the name of an upstream table. Its lowest bit says whether that name is from the message's key, or from its `source`.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct UpstreamTable(pub u32);
-
-impl UpstreamTable {
-    /// The table that a key's routing field names.
-    pub fn in_key(name: &str) -> Self {
-        Self(crc32fast::hash(name.as_bytes()) | 1)
-    }
-
-    /// The table whose name in an event's `source` has this digest.
-    pub fn in_source(digest: u32) -> Self {
-        Self(digest & !1)
-    }
-
-    /// Whether its name is from the key. Only then do its tombstones name it too.
-    pub fn is_in_key(self) -> bool {
-        self.0 & 1 == 1
-    }
-
-    /// Whether it is known to be another table than `other`.
-    pub fn differs_from(self, other: Self) -> bool {
-        self != other && self.is_in_key() == other.is_in_key()
-    }
-}
 
 /// The rows that have been displaced in this session, by their keys and tables. Each has its reject, until it has been deleted.
 #[derive(Default)]

@@ -21,10 +21,10 @@ use seamline_core::Result;
 use seamline_core::write::Put;
 
 use super::history_token::LastReads;
-use super::routed::UpstreamTable;
 use super::row_key::RowKey;
 use super::share;
 use super::stamps_table::{Latest, StampsTable};
+use super::upstream_table::UpstreamTable;
 use crate::job::Job;
 
 /// About what a key takes in a hash table that is half full, besides its own bytes.

@@ -14,8 +14,8 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::Put;
 use seamline_core::{RelationId, Result};
 
-use super::routed::UpstreamTable;
 use super::row_key::row_keys;
+use super::upstream_table::UpstreamTable;
 
 const COLUMNS: usize = 7;
 const KEYS_PER_READ: usize = 8192;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
 use crate::backfill::{Backfill, Ranges, ScanPositions};
-use crate::graph::{ERRORS, Fingerprint, rows_of};
+use crate::graph::{ERRORS, Fingerprint};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{check_whole, stored_in_doubt, upsert};
 use crate::kafka::message::{Mark, Message};
 use crate::kafka::registry::subject;
-use crate::kafka::routed::UpstreamTable;
+use crate::kafka::upstream_table::UpstreamTable;
 use crate::rows::Rows;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

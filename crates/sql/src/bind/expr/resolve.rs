@@ -151,9 +151,9 @@ impl Binder<'_> {
 
     /// Fails if a user's function takes just these `arguments`, beside a built-in one that has no list of signatures to compare it with.
     pub(super) fn check_has_no_rival(&self, written: &ObjectName, name: &str, arguments: &[Value]) -> Result<()> {
-        let fits = |(value, ty): (&Value, Type)| value.ty().map_or(ty == Type::Text, |own| own.unbounded() == ty);
+        let fits = |(value, &ty): (&Value, &Type)| value.ty().map_or(ty == Type::Text, |own| own.unbounded() == ty);
         match self.rival(written, arguments.len())? {
-            Some(takes) if signatures(name).is_empty() && arguments.iter().zip(takes).all(fits) => {
+            Some(takes) if signatures(name).is_empty() && arguments.iter().zip(&takes).all(fits) => {
                 Err(not_unique(name, arguments))
             }
             _ => Ok(()),
