@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import signal
 import socket
 import struct
 import urllib.request
@@ -11,7 +12,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from harness import in_background, refused, until
+from harness import PATIENCE_S, in_background, known_issue, refused, seconds_until, shows_bug, until
 from harness.oracle import tags
 from harness.relay import Relay
 
@@ -70,6 +71,31 @@ def test_a_cancel_request_may_reach_any_worker_but_needs_the_secret(cluster, sta
             with refused("57014"):
                 running.result()
             assert victim.execute("SELECT 1").fetchone() == (1,)
+
+
+@known_issue("it may dial no peer until a coordinator has admitted it")
+def test_a_cancel_request_is_passed_on_by_a_worker_that_has_started_without_a_leader(launch, stack):
+    cluster, balancer = launch(workers=2), stack.enter_context(Relay())
+    cluster.sql("FLUSH")
+    balancer.port = urlsplit(cluster.workers[0].sql).port
+    with psycopg.connect(f"postgresql://seamline@{balancer.address}/seamline", autocommit=True) as victim, cluster.connect() as watcher:
+        pid, running = victim.info.backend_pid, in_background(victim.execute, "SELECT pg_sleep(1000)")
+        until(lambda: activity(watcher, pid)[0] == "active", "the query is listed")
+        other = cluster.workers[1]
+        for node in cluster.leader(), other:
+            cluster.stop(node, signal.SIGKILL)
+        cluster.spawn_node(other.argv, "restarted")
+        assert seconds_until(lambda: psycopg.connect(other.sql).close(), PATIENCE_S) is not None
+        balancer.port = urlsplit(other.sql).port
+        victim.cancel_safe()
+        has_ended = bool(wait([running], 10).done)
+        # The connection can't be closed while its statement runs.
+        balancer.port = urlsplit(cluster.workers[0].sql).port
+        victim.cancel_safe()
+        with refused("57014"):
+            running.result()
+        with shows_bug():
+            assert has_ended, "the request has been lost"
 
 
 def test_a_cancel_request_that_finds_nothing_running_spares_the_next_statement_of_a_pipeline(cluster):

@@ -85,7 +85,7 @@ def test_each_known_issue_has_a_title_and_says_what_to_do():
     assert rows and not [row for row in rows if not re.fullmatch(r"\*\*[^|]+\.\*\* [^|]+ \| [^|]+ \| [^|]+", row)]
 
 
-def test_the_readme_ends_with_one_short_line_for_each_open_bug_the_wrong_answers_first():
+def test_the_readme_ends_with_the_open_bugs_in_short_lines_the_wrong_answers_first():
     last_section = (ROOT / "README.md").read_text().rpartition("\n## ")[2]
     assert last_section.startswith("Known issues")
     assert "(docs/known-issues.md)" in last_section and "(docs/limits.md)" in last_section

@@ -21,5 +21,6 @@ def test_the_tutorial_shows_what_happens(cluster):
 
 
 def test_the_readme_is_short():
-    """Up to its known issues, which have a line for each bug that is open."""
-    assert len((ROOT / "README.md").read_text().partition("\n## Known issues")[0].split()) <= 1050
+    """Its known issues name all open bugs, and have a limit of their own."""
+    text, _, known_issues = (ROOT / "README.md").read_text().partition("\n## Known issues")
+    assert len(text.split()) <= 1050 and len(known_issues.split()) <= 950

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness import in_background, until
+from harness.pipelines import pipeline
 from harness.kafka import Topic
 
 REACH = """WITH RECURSIVE walk AS (
@@ -21,15 +22,10 @@ def cluster(launch):
 def commits(connection, query, write, meanwhile=lambda: None):
     """Whether a transaction commits that runs a `query`, and then a `write` unless the query has rows."""
     connection.execute("SET default_transaction_isolation = serializable")
-    try:
-        with connection.pipeline():
-            rows = connection.execute(query).fetchall()
-            meanwhile()
-            if not rows:
-                connection.execute(write)
-    except psycopg.errors.SerializationFailure:
-        return False
-    return not rows
+    has_rows = bool(connection.execute(query).fetchall())
+    told = pipeline(connection, [query] if has_rows else [query, write], {0: meanwhile})
+    assert isinstance(told, list) or told == "40001", told
+    return not has_rows and told != "40001"
 
 
 @pytest.mark.parametrize("length", [5, 10])

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import known_issue, shows_bug, until
+from harness import known_issue, patiently, shows_bug, until
 
 
 @pytest.mark.parametrize("broadcasts", ["never", "auto"])
@@ -95,3 +95,20 @@ def test_a_new_view_whose_rescans_never_catch_up_starts_again_with_partitioned_j
     until(is_ready_despite_a_change, "the view is ready")
     assert "broadcast" not in str(cluster.sql("EXPLAIN MATERIALIZED VIEW v"))
     assert cluster.sql("VERIFY MATERIALIZED VIEW v") == []
+
+
+def test_so_does_one_that_catches_up_and_then_overruns_its_first_epoch(launch):
+    cluster, key = launch(workers=2, threads=1, partitions=4), "length(repeat(md5(id::text), 200) || id) % 50"
+    cluster.sql(
+        "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales SELECT generate_series(1, 150000)",
+        "CREATE TABLE shops (shop int PRIMARY KEY, tier int); INSERT INTO shops SELECT generate_series(0, 49), 0",
+    )
+    join = f"sales LEFT JOIN shops ON shop = {key} AND id % 3 = tier % 3"
+    cluster.create_view("v", f"SELECT id, tier FROM {join} WHERE id % 7 = 0 OR tier > 3")
+
+    def is_ready_despite_a_change():
+        cluster.sql("UPDATE shops SET tier = tier + 1 WHERE shop = 2")
+        return cluster.view("v").state == "ready"
+
+    until(is_ready_despite_a_change, "the view is ready")
+    assert patiently(cluster.sql, "VERIFY MATERIALIZED VIEW v") == []

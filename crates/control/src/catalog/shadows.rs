@@ -20,7 +20,7 @@ const GROWTH_BETWEEN_TRIES: u64 = 2;
 const MAX_NEW_READERS: usize = 100;
 
 /// Gives shadows to the ready views that need them by all workers' `reports` of an epoch, and ends those of views that have
-/// caught up. A view that `is_new` has never been whole, and is refused instead.
+/// caught up. A view that `is_new` has never been whole. It gets one only if it trails for a plan that it has outgrown, and is otherwise refused.
 pub(crate) fn observe(
     catalog: &Catalog,
     trailing: &BTreeSet<RelationId>,
@@ -37,7 +37,7 @@ pub(crate) fn observe(
     for &id in BTreeSet::from_iter(backlogs.keys().chain(outgrown.keys()).chain(present.keys())) {
         let Some((relation, view)) = catalog.get(id).and_then(|it| Some((it, settled(it)?))) else { continue };
         let (outgrown, present) = (outgrown.get(&id).copied(), present.get(&id));
-        let wanted = backlogs.get(&id).copied().or(outgrown.map(|_| Cause::Outgrown));
+        let wanted = backlogs.get(&id).copied().filter(|_| !is_new(id)).or(outgrown.map(|_| Cause::Outgrown));
         let wanted = wanted.filter(|&wanted| {
             // One that only spreads other keys would have outgrown its plan too.
             let only_spreads =
@@ -46,7 +46,7 @@ pub(crate) fn observe(
                 outdoes(wanted, *cause, it.failure().is_some())
                     || *cause == Cause::Outgrown && it.view().is_some_and(only_spreads)
             };
-            !is_new(id) && view.seeds.is_empty() && present.is_none_or(is_due)
+            (!is_new(id) || trailing.contains(&id)) && view.seeds.is_empty() && present.is_none_or(is_due)
         });
         let has_caught_up = |cause| matches!(cause, Cause::Backlog(_)) && !trailing.contains(&id);
         let ended = present.filter(|(.., cause)| wanted.is_some() || has_caught_up(*cause));
