@@ -427,6 +427,14 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
         if last.unfinished().any(|(it, view)| it.name == before.view && has_lost_a_donor(view, last, next, steps)) {
             continue;
         }
+        // So does one that has outgrown its plan, and has been given another.
+        let has_new_plan = |(it, view): (&Relation, &View)| {
+            stem(&it.name) == stem(&before.view)
+                && last.unfinished().any(|(it, old)| it.name == before.view && old.plan != view.plan)
+        };
+        if next.unfinished().any(has_new_plan) {
+            continue;
+        }
         let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));
         let has_gone_back = after.rows_scanned < before.rows_scanned || before.done && !after.done;
         let has_moved = (after.rows_scanned, &after.position) != (before.rows_scanned, &before.position);
