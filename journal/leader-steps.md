@@ -22,7 +22,7 @@ In each, a loop that serves the whole cluster did work without bound between two
 
 ## What the benchmark found
 
-`control/examples/leader_steps` plays 21 stories on the real leader, and times each step by its thread's processor time. We wrote it after the three fixes, to look for the rest.
+`control/examples/leader_steps` plays 23 stories on the real leader, and times each step by its thread's processor time. We wrote it after the three fixes, to look for the rest.
 These figures are of a debug build on a crowded machine, in ms, among 1,000 workers.
 
 | step | before | after | what had grown with a square |
@@ -31,6 +31,8 @@ These figures are of a debug build on a crowded machine, in ms, among 1,000 work
 | a status | 12 | under 1 | Each worker's share was counted over all partitions. |
 | a third of the workers come back | not finished in two minutes | 10 | Each of their messages planned the handover anew. While more messages wait, that is now left to a tick. |
 | a tick while a third are cut off from the rest | 809 | 24 | 222,000 failed dials were gone through several times, and each of 333 workers was sent two lists of its peers. |
+| a transaction that drops 1,000 of 6,000 views, on fewer workers | 5,392 | 33 | Each of its statements put the whole catalog in order. A command with more than eight names now gets indexes by name and by dependency (`core/catalog/lookups`). |
+| one that creates 1,000 | 269 | 75 | Each looked through all names. |
 
 We found four more by reading, and fixed them before the first measurement.
 

@@ -8,4 +8,5 @@
 - **Where else we looked.** Steps that start during an epoch already let the epoch go first. Three things in an epoch grew with the square of the views, and no longer do: forgetting the graphs of dropped or altered relations, lowering again after each view's move to an index,
   and finding the readers of views that are swapped together.
 - **Cost.** None that we measured. The order of steps is the same.
-- **Tests.** `test_truncating_a_table_with_2000_views_leaves_an_unrelated_view_fresh`.
+- **Tests.** `test_truncating_a_table_with_2000_views_leaves_an_unrelated_view_fresh` shows the stall only on cores that are not crowded, as steps must finish quickly.
+  `a_step_that_has_finished_does_not_keep_a_worker_from_looking_for_a_barrier` needs no clock, and catches the planted mistake `steps_starve_the_barriers`.

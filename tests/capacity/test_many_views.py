@@ -35,7 +35,7 @@ def await_all_current(cluster):
 
 def test_truncating_a_table_with_2000_views_leaves_an_unrelated_view_fresh(launch):
     """All of them trail, and some step of theirs has always just finished when a worker looks for the next barrier."""
-    cluster = launch(**USUAL, workers=1, threads=8)
+    cluster = launch(**USUAL, workers=2, threads=2)
     cluster.sql(
         "CREATE TABLE t (id int PRIMARY KEY, g int, n bigint)",
         "INSERT INTO t SELECT i, i % 100, i FROM generate_series(1, 30000) i",

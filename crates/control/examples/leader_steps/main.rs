@@ -36,7 +36,7 @@ const CLIENTS: usize = 100;
 type Story = (&'static str, fn(&mut Cluster));
 
 /// Each goes on from where the last has left the cluster.
-const STORIES: [Story; 20] = [
+const STORIES: [Story; 22] = [
     ("nothing happens", |cluster| cluster.wait(Duration::from_secs(3))),
     ("a client asks for the status", |cluster| cluster.say(cluster.members[0], ToLeader::Status(0))),
     ("all links are slow", |cluster| slow_links(cluster, |_, _| true)),
@@ -58,6 +58,15 @@ const STORIES: [Story; 20] = [
     ("100 views are replaced", |cluster| {
         let views = Vec::from_iter(cluster.catalog.iter().rev().filter(|(_, it)| it.is_named()).map(|(id, _)| id));
         views.into_iter().take(CLIENTS).for_each(|view| replace(cluster, view));
+    }),
+    ("a transaction creates 1,000 views", |cluster| {
+        let create = |name| Command::Create { relation: view(name, BASE), if_not_exists: false };
+        cluster.command(Command::Together(block_names().map(create).collect()));
+    }),
+    ("another drops them, one by one", |cluster| {
+        let noun = Noun::MaterializedView;
+        let drop = |name| Command::Drop { names: vec![name], noun, if_exists: false, cascade: false };
+        cluster.command(Command::Together(block_names().map(drop).collect()));
     }),
     ("TRUNCATE under all views", |cluster| {
         cluster.command(Command::Truncate { name: "t".into(), restart_identity: false })
@@ -133,6 +142,10 @@ fn create(cluster: &mut Cluster) {
         let relation = view(format!("v{}_{number}", cluster.catalog.next_id().0), BASE);
         cluster.command(Command::Create { relation, if_not_exists: false });
     }
+}
+
+fn block_names() -> impl Iterator<Item = String> {
+    (0..1000).map(|number| format!("in_a_block_{number}"))
 }
 
 /// Replaces a view in place, with the same query.

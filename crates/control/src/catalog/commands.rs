@@ -18,6 +18,8 @@ use super::{access, alter, roles, schemas, shadows, size, validate};
 
 /// The most notices that the commands of one transaction give. Later ones are left out.
 const MAX_NOTICES: usize = 10_000;
+/// For up to so many names, passes over the catalog cost less than to make its [lookups](Catalog::with_lookups).
+const FEW_NAMES: usize = 8;
 
 /// Removes a view that no client can have read yet. If others have been created on it, it stays, and fails unless it is ready.
 pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
@@ -48,11 +50,24 @@ pub(crate) fn accept(catalog: &Catalog, mut command: Command, max_bytes: usize) 
     command.assign_ids(catalog.next_id());
     access::check_breadth(catalog, &command)?;
     let is_of_admin = is_of_admin(catalog, &command);
-    let (definitions, outcome) = decide(catalog, None, command)?;
+    let with_lookups = (name_count(&command) > FEW_NAMES).then(|| catalog.clone().with_lookups());
+    let (definitions, outcome) = decide(with_lookups.as_ref().unwrap_or(catalog), None, command)?;
     if !definitions.is_empty() {
         validate::check_command(catalog, &definitions, max_bytes, is_of_admin)?;
     }
     Ok((definitions, outcome))
+}
+
+/// About how many relations a command names.
+fn name_count(command: &Command) -> usize {
+    match command {
+        Command::Bound(_, command) | Command::Fenced(_, command) | Command::AfterWrite(_, _, command) => {
+            name_count(command)
+        }
+        Command::Together(commands) => commands.iter().map(name_count).sum(),
+        Command::Drop { names, .. } => names.len(),
+        _ => 1,
+    }
 }
 
 /// Whether all of a command is from an admin, or from the engine itself.

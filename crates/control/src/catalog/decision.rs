@@ -31,7 +31,8 @@ pub(super) fn remove(
     cascade: bool,
     mut notices: Vec<String>,
 ) -> Result<Decision> {
-    for (id, table) in catalog.iter().filter(|(_, table)| table.source.is_some()) {
+    let (mut reached, count) = (catalog.with_dependents(&doomed), doomed.len());
+    for &(id, table) in reached.iter().filter(|(_, table)| table.source.is_some()) {
         if doomed.contains(&id) {
             doomed.extend([table.rejects_id(id)].into_iter().chain(catalog.stamps_of(id)));
         } else if doomed.contains(&table.rejects_id(id)) {
@@ -39,11 +40,12 @@ pub(super) fn remove(
             return Err(SqlState::HAS_DEPENDENTS.error(needed));
         }
     }
+    if doomed.len() > count {
+        reached = catalog.with_dependents(&doomed);
+    }
     // A view comes after all that it reads, so one pass finds views on views too.
-    for (id, view) in catalog.in_dependency_order() {
-        let owner = view.view().and_then(|view| view.replaces).or(view.index().map(|index| index.on));
-        let owner = owner.or(view.shadow().map(|shadow| shadow.of));
-        if owner.is_some_and(|owner| doomed.contains(&owner)) {
+    for (id, view) in reached {
+        if view.goes_with().is_some_and(|other| doomed.contains(&other)) {
             doomed.insert(id);
         }
         let Some(upstream) = view.needs().find(|upstream| doomed.contains(upstream)) else { continue };
@@ -63,4 +65,42 @@ pub(super) fn remove(
 fn depended_on(upstream: &Relation, view: &Relation) -> Error {
     let [upstream, view] = [upstream, view].map(|relation| format!("{} {}", relation.noun(), relation.name));
     SqlState::HAS_DEPENDENTS.error(format!("cannot drop {upstream} because {view} depends on it; use CASCADE"))
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::catalog::{Cause, Kind, Shadow, View};
+    use seamline_core::plan::Plan;
+
+    use super::*;
+
+    #[test]
+    fn lookups_change_no_answer_even_about_what_was_defined_after_they_were_made() {
+        let [t, v, w, new, shadow, other] = [2, 3, 4, 5, 6, 7].map(RelationId);
+        let on = |relation| View::new(Default::default(), Plan::Scan { relation, columns: Vec::new() });
+        let create = |id, name: &str, kind| Definition::Create(id, Relation::new(name.into(), Vec::new(), kind));
+        let of_w = Some(Shadow { of: w, cause: Cause::Replacement(new) });
+        let definitions = [
+            create(t, "t", Kind::Table { key: Vec::new() }),
+            create(v, "v", Kind::View(on(t))),
+            create(w, "w", Kind::View(on(v))),
+            create(new, "new", Kind::View(View { replaces: Some(v), ..on(t) })),
+            create(shadow, "", Kind::View(View { shadow: of_w, ..on(new) })),
+            Definition::Rename(w, "renamed".into()),
+            create(other, "w", Kind::View(on(t))),
+            Definition::Drop(other),
+        ];
+        let answers = |catalog: &Catalog| {
+            let named = ["t", "v", "w", "new", "renamed", ""].map(|name| catalog.find(name).map(|(id, _)| id));
+            let removals = catalog.with_shadows().flat_map(|(id, _)| [(id, false), (id, true)]);
+            let removals = removals.map(|(id, cascade)| remove(catalog, [id].into(), cascade, Vec::new()));
+            format!("{:?}", (named, catalog.successor(v), Vec::from_iter(removals)))
+        };
+        let (mut plain, mut copies) = (Catalog::default(), Vec::new());
+        for definition in &definitions {
+            copies.push(plain.clone().with_lookups());
+            copies.iter_mut().chain([&mut plain]).for_each(|catalog| catalog.apply(definition));
+            copies.iter().for_each(|copy| assert_eq!(answers(copy), answers(&plain)));
+        }
+    }
 }

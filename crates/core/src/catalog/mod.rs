@@ -7,6 +7,7 @@ mod access;
 mod alter;
 mod cpu_limits;
 mod evolution;
+mod lookups;
 mod migrate;
 mod misplanned;
 pub mod name;
@@ -27,6 +28,7 @@ pub use self::access::Commented;
 pub use self::alter::ColumnChange;
 pub use self::cpu_limits::{VIEW_CPU_LIMIT, parse_cpu_limit};
 pub use self::evolution::{Constant, Evolution};
+use self::lookups::Lookups;
 pub use self::physical::{PhysicalPlan, Replanned};
 pub use self::relation::{Collation, Column, Expiry, Kind, Noun, Relation};
 pub use self::upstream::UpstreamCache;
@@ -185,6 +187,9 @@ pub struct Catalog {
     /// See [`Self::in_transaction`].
     #[serde(skip)]
     users_before: Option<Arc<BTreeMap<String, User>>>,
+    /// See [`Self::with_lookups`].
+    #[serde(skip)]
+    lookups: Option<Lookups>,
 }
 
 /// What it takes to make one catalog from an earlier one.
@@ -221,6 +226,7 @@ impl Default for Catalog {
             settings: Arc::default(),
             comments: Arc::default(),
             users_before: None,
+            lookups: None,
         }
     }
 }
@@ -262,7 +268,34 @@ impl Catalog {
 
     /// The relation with this name.
     pub fn find(&self, name: &str) -> Option<(RelationId, &Arc<Relation>)> {
-        self.iter().find(|(_, relation)| relation.name == name && !relation.is_staging_table())
+        self.first(|lookups| lookups.named(name), |relation| relation.name == name && !relation.is_staging_table())
+    }
+
+    /// The oldest of [its relations](Self::iter) that `is_it`. If it has lookups, that is among their `candidates`.
+    fn first(
+        &self,
+        candidates: impl FnOnce(&Lookups) -> BTreeSet<RelationId>,
+        is_it: impl Fn(&Relation) -> bool,
+    ) -> Option<(RelationId, &Arc<Relation>)> {
+        let Some(lookups) = &self.lookups else { return self.iter().find(|(_, relation)| is_it(relation)) };
+        let mut present = candidates(lookups).into_iter().filter_map(|id| Some((id, self.get(id)?)));
+        present.find(|(_, relation)| is_listed(relation) && is_it(relation))
+    }
+
+    /// The same catalog, in which to find a relation or its dependents takes no pass over all others. It is for deciding one large
+    /// command, as its lookups only grow.
+    pub fn with_lookups(mut self) -> Self {
+        if self.lookups.is_none() {
+            let lookups = self.lookups.insert(Lookups::default());
+            self.relations.iter().for_each(|(id, relation)| lookups.note(*id, relation));
+        }
+        self
+    }
+
+    /// These relations and all that depend on them, and perhaps others, in [the order of dependency](Self::in_dependency_order).
+    pub fn with_dependents(&self, ids: &BTreeSet<RelationId>) -> Vec<(RelationId, &Arc<Relation>)> {
+        let Some(lookups) = &self.lookups else { return self.in_dependency_order() };
+        self.after_their_needs(lookups.with_dependents(ids).into_iter().filter(|id| self.relations.contains_key(id)))
     }
 
     /// What to call a relation, even if it has no name.
@@ -288,13 +321,18 @@ impl Catalog {
 
     /// The view that is being built to replace this one.
     pub fn successor(&self, old: RelationId) -> Option<(RelationId, &Arc<Relation>)> {
-        self.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))
+        self.first(|lookups| lookups.successors(old), |new| new.view().is_some_and(|new| new.replaces == Some(old)))
     }
 
     /// All relations and shadows, each after those that it needs and the one that it is to replace.
     pub fn in_dependency_order(&self) -> Vec<(RelationId, &Arc<Relation>)> {
+        self.after_their_needs(self.relations.keys().copied())
+    }
+
+    /// These relations and all that they need, in that order.
+    fn after_their_needs(&self, ids: impl DoubleEndedIterator<Item = RelationId>) -> Vec<(RelationId, &Arc<Relation>)> {
         let (mut order, mut opened) = (Vec::new(), BTreeSet::new());
-        let mut stack = Vec::from_iter(self.relations.keys().rev().map(|&id| (id, false)));
+        let mut stack = Vec::from_iter(ids.rev().map(|id| (id, false)));
         while let Some((id, is_due)) = stack.pop() {
             let relation = &self.relations[&id];
             if is_due {
@@ -309,7 +347,7 @@ impl Catalog {
 
     /// All relations, oldest first. A [`Shadow`] doesn't count as one, and nor do a table's [stamps](Relation::stamps).
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
-        self.with_shadows().filter(|(_, relation)| relation.shadow().is_none() && !relation.is_stamps())
+        self.with_shadows().filter(|(_, relation)| is_listed(relation))
     }
 
     /// All relations, shadows and tables of stamps, oldest first.
@@ -575,6 +613,18 @@ impl Catalog {
                 Arc::make_mut(&mut self.revocation_counts).remove(&Principal::Named(name.clone()));
             }
         }
+        self.keep_lookups(definition);
+    }
+
+    /// Has its lookups, if it has any, follow a definition that it has applied.
+    fn keep_lookups(&mut self, definition: &Definition) {
+        use Definition::{Create, Rebind, Rename, SetSource, Swap, SwapTogether, TakeOver};
+        match (definition, &self.lookups) {
+            (Create(id, _) | Rename(id, _) | SetSource(id, _), Some(lookups)) => lookups.note(*id, &self.relations[id]),
+            // No command makes these.
+            (Rebind(..) | Swap(..) | SwapTogether(_) | TakeOver { .. }, _) => self.lookups = None,
+            _ => {}
+        }
     }
 
     /// Removes a `shadow`, and gives `view` its plan. Where that reads stand-ins, `view` reads the `originals` again.
@@ -682,4 +732,9 @@ impl Catalog {
             _ => panic!("{id:?} is not a view"),
         }
     }
+}
+
+/// See [`Catalog::iter`].
+fn is_listed(relation: &Relation) -> bool {
+    relation.shadow().is_none() && !relation.is_stamps()
 }

@@ -306,6 +306,12 @@ impl Relation {
         named.chain(self.upstream().into_iter().filter(|&id| id >= RelationId::FIRST_OF_USERS))
     }
 
+    /// The relation that it is dropped with, if it is a replacement, an index or a shadow.
+    pub fn goes_with(&self) -> Option<RelationId> {
+        let view = self.view()?;
+        view.replaces.or(view.index.as_ref().map(|index| index.on)).or(view.shadow.map(|shadow| shadow.of))
+    }
+
     /// Whether it can be read, and backfilled from.
     pub fn is_ready(&self) -> bool {
         self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))

@@ -461,3 +461,23 @@ fn a_worker_says_without_a_barrier_that_it_has_merged_what_a_view_waits_for() {
         cluster.finish_backfills().await;
     });
 }
+
+/// Among thousands of views, some step has finished whenever a worker looks.
+#[test]
+fn a_step_that_has_finished_does_not_keep_a_worker_from_looking_for_a_barrier() {
+    for_seeds(3, |seed| async move {
+        let mut cluster = Cluster::start(seed, 1, 1).await;
+        let table = cluster.create_table(2, &[0]);
+        write(&mut cluster, table, 0..1, Some(5));
+        cluster.commit().await;
+        cluster.never_idles = true;
+        let view = cluster.create_view(totals(table), None, Placement::Owner);
+        while cluster.scans.is_empty() {
+            cluster.epoch().await;
+        }
+        sleep(BARRIER_INTERVAL).await;
+        let mut idle = std::pin::pin!(cluster.workers[0].idle());
+        assert!(futures::poll!(&mut idle).is_pending());
+        assert_eq!(idle.await, Ok(vec![view]));
+    });
+}
