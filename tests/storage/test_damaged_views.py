@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from clients.test_subscribe import Subscriber
-from harness import outcome, patiently, seamline, until
+from harness import outcome, patiently, refused, seamline, until
 from harness.bucket import Bucket
 from harness.releases import release_of_format_33
 from storage.test_damage import flip_bits, harming_what_is_stored, insert_secrets
@@ -137,17 +137,28 @@ def test_an_alter_table_and_a_replacement_store_nothing_of_a_lost_record(launch,
     assert_leaves_no_damage(cluster, tmp_path)
 
 
-def test_views_in_which_format_33_has_stored_a_stand_in_for_a_record_are_built_again(launch, tmp_path):
+def alter_an_indexed_column(cluster, _):
+    cluster.sql("ALTER TABLE t ALTER spare TYPE bigint")
+
+
+def replace_a_subscribed_view(cluster, views):
+    with refused("XX001"):
+        Subscriber("v0").catch_up(cluster)
+    views["v0"] = "SELECT k, x FROM t WHERE x > 30"
+    cluster.sql("SET seed_views = off", f"CREATE OR REPLACE MATERIALIZED VIEW v0 AS {views['v0']}")
+
+
+@pytest.mark.parametrize("change", [alter_an_indexed_column, replace_a_subscribed_view])
+def test_views_in_which_format_33_has_stored_a_stand_in_for_a_record_are_built_again(launch, tmp_path, change):
     with release_of_format_33():
         cluster = launch(workers=1, partitions=4)
         views = create_views(cluster, FILTER)
         put_back = crash_with_a_damaged_record(cluster)
         recover(cluster)
-        cluster.sql("ALTER TABLE t ALTER spare TYPE bigint")
+        change(cluster, views)
         put_back()
         cluster.pass_commits(24)
-        with cluster.connect() as connection:
-            assert outcome(connection, "SELECT k FROM t WHERE spare = 3").sqlstate == "XX001"
+        assert "XX001" in seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "failed").stderr
         cluster.kill()
     cluster.start()
     patiently(cluster.sql, "FLUSH")
