@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use super::{BEING_REPLACED, Session, is_refusal, lost_race};
 use crate::audit::Committed;
 use crate::audit::ledger::{Life, Table};
+use crate::audit::stored::may_be_damaged;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::{REPLACED, alias, stem};
@@ -214,12 +215,13 @@ impl Session {
         match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
                 // A view that was ready when the cancel was decided may have failed by the commit that answers it.
-                // Only a stall makes a ready view fail. If it has been replaced, it may have been ready only under its earlier id.
+                // Only a stall or damage undoes a ready view. If it has been replaced, it may have been ready only under its earlier id.
                 let ids = [Some(id), view.view().and_then(|it| it.built_as)];
                 let has_been_ready = audit
                     .since(before)
                     .any(|at| ids.iter().flatten().any(|&id| at.catalog.get(id).is_some_and(|it| it.is_ready())));
-                let was_ready = view.is_ready() || has_been_ready && Mark::WorkStalled.count() > 0;
+                let was_ready =
+                    view.is_ready() || has_been_ready && (Mark::WorkStalled.count() > 0 || may_be_damaged());
                 // A cancel leaves a view that another reads, but it must end its backfill.
                 // A refresh may begin that again within the same commit.
                 let fails_it = |it: &_| matches!(it, Definition::SetState(of, ViewState::Failed(_)) if *of == id);
