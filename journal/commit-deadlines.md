@@ -39,6 +39,10 @@ The first blockage costs a generation, and the second the worker. A generation's
 Our first rule for a troubled store evicted a worker after 20 s of blockages in a row. With one name in sixteen hanging, a sound worker of four went in the second of three such minutes. Trouble that passes from one worker to another now has to last for a minute on one.
 In the third, the minute's first two blockages met one worker. So the second must now be of the same kind as the first: rows, a vital object, or its replica.
 
+With a quarter of all requests lost, the older rule for slow uploads still evicted a sound worker, in about one such minute of four. Each lost sample had cost the upload two seconds, and we remembered others' trouble for only eight.
+A sample is now repeated as soon as any small request. And for a minute after others have had trouble, a slow upload only counts as a blockage.
+That left two such minutes in nineteen, both in their first ten seconds, when no other upload had been overdue yet. So an upload that has needed a hedge counts as trouble too. Then nobody was left out in sixty bad minutes, half of each kind.
+
 An epoch that hangs is reported by its own worker (`node/worker/watchdog`), since to the leader all members look alike: each waits for the others.
 
 ## What is still wrong

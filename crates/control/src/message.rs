@@ -117,6 +117,8 @@ pub struct StoreWait {
     pub latency: Duration,
     /// The bytes of rows that they have stored.
     pub row_bytes: u64,
+    /// Whether a hedge has ended any upload.
+    pub has_needed_a_hedge: bool,
 }
 
 /// Work that a commit waits for, and that a member can't get done, though it can reach the store and its peers.

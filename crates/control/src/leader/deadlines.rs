@@ -17,7 +17,7 @@ use std::time::Duration;
 use super::cadence::STUCK_AFTER;
 use super::gate::MAX_BLOCKAGE;
 use crate::LinkId;
-use crate::message::Blockage;
+use crate::message::{Blockage, StoreWait};
 
 /// The deadline while other members are in trouble too. It leaves three of the promised ten seconds for the next generation.
 const SHARED_DEADLINE: Duration = Duration::from_secs(7);
@@ -38,6 +38,8 @@ pub(crate) struct Deadlines {
     records: BTreeMap<LinkId, Record>,
     /// When each member last said that an upload was overdue.
     overdue_at: BTreeMap<LinkId, Duration>,
+    /// The same, or that one had needed a hedge.
+    hindered_at: BTreeMap<LinkId, Duration>,
     /// How long the last epoch had computed that was given up, and when that was.
     longest_work: (Duration, Duration),
 }
@@ -61,13 +63,15 @@ impl Deadlines {
 
     pub(crate) fn note_overdue_upload(&mut self, now: Duration, member: LinkId) {
         self.overdue_at.insert(member, now);
+        self.hindered_at.insert(member, now);
     }
 
-    /// Notes that a `member` has stored its part of a commit, with so many bytes of rows.
-    pub(crate) fn note_upload(&mut self, member: LinkId, row_bytes: u64) {
+    /// Notes that a `member` has stored its part of a commit, by these `requests`.
+    pub(crate) fn note_upload(&mut self, now: Duration, member: LinkId, requests: StoreWait) {
+        self.hindered_at.extend(requests.has_needed_a_hedge.then_some((member, now)));
         if let Some(record) = self.records.get_mut(&member) {
             record.blockage = None;
-            record.given_up *= u32::from(row_bytes < record.row_bytes / 2);
+            record.given_up *= u32::from(requests.row_bytes < record.row_bytes / 2);
         }
     }
 
@@ -75,13 +79,24 @@ impl Deadlines {
     pub(crate) fn remove(&mut self, worker: LinkId) {
         self.records.remove(&worker);
         self.overdue_at.remove(&worker);
+        self.hindered_at.remove(&worker);
     }
 
-    /// Whether the trouble of a `member`, one of `member_count`, is not its own: another has lately been blocked, or the uploads of a
-    /// third of the others have been overdue.
-    pub(crate) fn is_shared(&self, now: Duration, member: LinkId, member_count: usize) -> bool {
-        let overdue = self.overdue_at.iter().filter(|(other, at)| **other != member && now < **at + 2 * STUCK_AFTER);
-        3 * overdue.count() >= member_count - 1 || self.records.keys().any(|other| *other != member)
+    /// Whether one slow upload of a `member`, among `member_count`, may be chance. It then proves no more than a blockage does.
+    pub(crate) fn may_be_chance(&self, now: Duration, member: LinkId, member_count: usize) -> bool {
+        self.is_shared(&self.hindered_at, now.saturating_sub(REMEMBERED_FOR), member, member_count)
+    }
+
+    /// Whether another member has lately been blocked, or a third of the others have been `troubled_at` a time `since` then.
+    fn is_shared(
+        &self,
+        troubled_at: &BTreeMap<LinkId, Duration>,
+        since: Duration,
+        member: LinkId,
+        member_count: usize,
+    ) -> bool {
+        let troubled = troubled_at.iter().filter(|(other, at)| **other != member && **at >= since);
+        3 * troubled.count() >= member_count - 1 || self.records.keys().any(|other| *other != member)
     }
 
     /// The step that is due, if one is, for the `late` ones among `member_count` members. Nobody is left out if the store `ails_most`.
@@ -106,7 +121,8 @@ impl Deadlines {
         if blockers.iter().filter(|(.., blockage)| blockage.is_computing).count() * 2 > member_count {
             return None;
         }
-        let is_shared = self.is_shared(now, blockers.first()?.0, member_count);
+        let is_shared =
+            self.is_shared(&self.overdue_at, now.saturating_sub(SHARED_DEADLINE), blockers.first()?.0, member_count);
         let may_leave_out = !ails_most && blockers.len() < member_count;
         let grace = match is_shared {
             false => Duration::ZERO,

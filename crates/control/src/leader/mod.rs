@@ -506,7 +506,7 @@ impl Leader {
                     Progress::Paced(pace) => self.pace = pace,
                     Progress::Rates(rates) => live.recovery.note_rates(worker, rates),
                     Progress::Uploaded(epoch, upload, store_wait) => {
-                        self.deadlines.note_upload(link, store_wait.row_bytes);
+                        self.deadlines.note_upload(now, link, store_wait);
                         live.uploaded(now, worker, epoch, (upload, store_wait));
                         self.propose(now, out);
                     }

@@ -125,8 +125,8 @@ impl Leader {
         // One slow upload may be a straggler. A second shows a narrow path, whose backlog would only grow until a commit is overdue.
         let mut blocker = self.slow_uploads.find(now, &late, if is_overdue { 1 } else { 2 });
         blocker.take_if(|_| !is_overdue && !live.can_end_unnoticed());
-        // While the store is in trouble, any worker's uploads may be slow by chance.
-        if let Some((worker, why)) = blocker.take_if(|(it, _)| self.deadlines.is_shared(now, *it, live.links.len())) {
+        if let Some((worker, why)) = blocker.take_if(|(it, _)| self.deadlines.may_be_chance(now, *it, live.links.len()))
+        {
             let (age, row_bytes) = self.slow_uploads.last(worker);
             self.deadlines.note_blockage(
                 now,

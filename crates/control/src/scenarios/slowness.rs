@@ -123,7 +123,7 @@ fn waits_for_the_store_count_only_as_far_as_a_workers_latency_is_its_own() {
         let wait = |time, latency| StoreWait {
             time: Duration::from_millis(time),
             latency: Duration::from_millis(latency),
-            row_bytes: 0,
+            ..StoreWait::default()
         };
         story.store_waits = [("a", wait(1_300, 400)), ("b", wait(6_000, latency))].into();
         story.lag("b", 4, 6_000).resume().wait(100).who_is_out() == "b"

@@ -21,6 +21,7 @@ impl StoreWaits {
         let then = std::mem::replace(&mut *self.taken.lock(), now);
         let count = (now.count - then.count).max(1);
         let latency = (now.summed - then.summed).div_f64(count as f64);
-        StoreWait { time: now.waited - then.waited, latency, row_bytes: now.row_bytes - then.row_bytes }
+        let (row_bytes, has_needed_a_hedge) = (now.row_bytes - then.row_bytes, now.rescues > then.rescues);
+        StoreWait { time: now.waited - then.waited, latency, row_bytes, has_needed_a_hedge }
     }
 }

@@ -1,8 +1,9 @@
 //! Whatever a commit waits for has a deadline, and a next step. Each node has a path of its own to the bucket.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -309,12 +310,14 @@ async fn the_leader_gives_a_catalog_or_a_copy_of_the_log_another_name() {
 async fn a_bad_minute_of_the_bucket_costs_no_worker_its_partitions() {
     for salt in 0..6 {
         let mut cluster = Writing::start(&WORKERS).await;
-        let (mut requests, over_at) = (0, Instant::now() + MINUTE);
-        // Either some names hang, or some requests do.
+        let (mut attempts, over_at) = (BTreeMap::<_, u32>::new(), Instant::now() + MINUTE);
+        // Either some names hang, or some requests do. No draw depends on the order of different nodes' requests.
         afflict(move |it| {
-            requests += 1;
-            let (key, part) = if salt % 2 == 0 { (it.path.to_owned(), 16) } else { (requests.to_string(), 4) };
-            let is_drawn = crc32fast::hash(format!("{salt}{key}").as_bytes()).is_multiple_of(part);
+            let kind = if it.object().is_some() { it.path } else { it.path.split('/').next().unwrap() };
+            let attempt = attempts.entry(format!("{} {kind}", it.node)).and_modify(|count| *count += 1).or_default();
+            let (key, part) =
+                if salt % 2 == 0 { (it.path.to_owned(), 16) } else { (format!("{} {kind} {attempt}", it.node), 4) };
+            let is_drawn = BuildHasherDefault::<DefaultHasher>::default().hash_one((salt, key)).is_multiple_of(part);
             if is_drawn && Instant::now() < over_at { HANGS } else { STORED }
         });
         let seen = cluster.write_for(MINUTE, &WORKERS).await;

@@ -67,13 +67,13 @@ impl Bucket {
             let mut attempts = Attempts::keeping(if bytes > SMALL_BYTES { 1 } else { 4 });
             loop {
                 attempts.push(put());
+                let (since, timeout) =
+                    (Instant::now(), self.traffic[Direction::Upload as usize].timeout(self.priority, 0));
+                let pause = (timeout * attempts.count()).min(MAX_SILENCE);
                 let is_lost = async {
-                    let since = Instant::now();
-                    sleep(MAX_SILENCE / 2).await;
+                    sleep(pause).await;
                     if bytes > SMALL_BYTES {
-                        self.until_outpaced(bytes, since).await
-                    } else {
-                        sleep(MAX_SILENCE / 2).await
+                        self.until_outpaced(bytes, since).await;
                     }
                 };
                 tokio::select! {

@@ -16,6 +16,8 @@ pub struct RequestTimes {
     pub count: u64,
     /// The bytes of rows that have been stored for commits, but for those in vital objects.
     pub row_bytes: u64,
+    /// How many uploads a hedge has ended.
+    pub rescues: u64,
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +53,10 @@ impl Timing {
 
     pub(super) fn add_rows(&self, bytes: u64) {
         self.0.lock().times.row_bytes += bytes;
+    }
+
+    pub(super) fn add_rescue(&self) {
+        self.0.lock().times.rescues += 1;
     }
 
     pub(crate) fn read(&self) -> RequestTimes {

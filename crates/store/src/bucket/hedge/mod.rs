@@ -215,7 +215,7 @@ impl Bucket {
         let answer = tokio::select! {
             biased;
             answer = make(&first) => answer,
-            answer = hedges => answer,
+            answer = hedges => answer.inspect(|_| if is_urgent { self.timing.add_rescue() }),
             () = self.time_out(direction, bytes, &signs), if self.unpooled.is_some() => Err(no_answer()),
         };
         if is_urgent && is_large && answer.is_ok() && began.elapsed() >= OVERDUE {
