@@ -77,7 +77,7 @@ def test_only_committed_files_are_loaded(stack, launch, folder, place):
                 assert lake.notices == [f"files that Spark has not committed are left out: {left_out}"]
             assert len(ids(f"{writer}_{format}/", f"{options}, PLAIN_FILES")) == 3 + left_out
     assert ids("stream_csv/k=a/") == ids("stream_csv/k=a/*.csv") == [1, 3]
-    assert ids("jobs_csv/k=a/") == [1, 2, 3]
+    assert ids("jobs_csv/k=a/") == ids("jobs_csv/k=a/*") == [1, 2, 3]
     assert ids("stream_csv/k=a/part-1.c000.csv") + ids("jobs_csv/k=a/part-00000-tid-7-a-c000.csv") == [1, 2]
     assert ids("plain/") == [4]
     for path in "stream_csv/k=a/part-0.c000.csv", "jobs_csv/k=a/part-00000-tid-8-a-c000.csv":

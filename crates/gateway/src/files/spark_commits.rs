@@ -154,6 +154,9 @@ impl Jobs {
         let Some((markers, JobCommit { added, removed })) = self.0.get(folder) else { return Ok(true) };
         if removed.contains(name) || added.contains(name) {
             return Ok(!removed.contains(name));
+        } else if name.starts_with('_') {
+            // A wildcard may match the markers themselves, and `_SUCCESS`.
+            return Ok(!is_jobs_marker(name));
         }
         let id =
             job_of(name).ok_or_else(|| undecided(format!("no marker of the jobs in its folder names \"{url}\"")))?;
