@@ -33,6 +33,7 @@ mod registry;
 mod reject;
 mod rejects;
 mod reread;
+mod routed;
 mod row_key;
 mod session;
 mod settings;
@@ -47,6 +48,7 @@ mod tests;
 mod thread;
 mod tombstones;
 mod upgrade;
+mod upstream_table;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::format::json;
