@@ -428,7 +428,7 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
             continue;
         }
         // So does one that has outgrown its plan, and has been given another.
-        let has_new_plan = |(it, view): (&Relation, &View)| {
+        let has_new_plan = |(it, view): (&Arc<Relation>, &View)| {
             stem(&it.name) == stem(&before.view)
                 && last.unfinished().any(|(it, old)| it.name == before.view && old.plan != view.plan)
         };
