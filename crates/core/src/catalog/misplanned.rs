@@ -166,11 +166,15 @@ impl<'a> Suspect<'a> {
         let owner = |id: RelationId| catalog.acl(&Securable::Relation(id)).owner.clone();
         let inlined = self.named.iter().filter_map(|it| Some((catalog.find(&it.name)?.0, it.sql()?)));
         let mut readers = inlined.filter(|(_, sql)| !sql.is_materialized).chain([(id, &self.view.sql)]);
+        // A table that the query doesn't lead to is behind no view, and its rights are checked at each read.
+        let is_named =
+            |id: &RelationId| catalog.get(*id).is_some_and(|it| self.named.iter().any(|named| named.name == it.name));
+        let scanned = Vec::from_iter(self.view.plan.upstream().into_iter().filter(is_named));
         readers.any(|(reader, sql)| {
             let roles = catalog.roles_of(&owner(reader), true);
             sql.references.iter().any(|it| is_plain_view(it.relation))
                 && !roles.iter().any(|it| matches!(it, Principal::BuiltIn(_)))
-                && self.view.plan.upstream().into_iter().any(|scanned| !roles.contains(&owner(scanned)))
+                && scanned.iter().any(|&it| !roles.contains(&owner(it)))
         })
     }
 
