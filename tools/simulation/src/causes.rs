@@ -33,6 +33,9 @@ pub struct Causes {
     checked_at: Duration,
     recoveries_until: Duration,
     recoveries: u64,
+    /// Whether a generation that may take a worker back has yet to commit, and how many such a failover has replaced.
+    is_taking_back: bool,
+    interrupted_returns: u64,
     /// Since when no epoch had ended, the last time that a drop waited behind one that hung for the bucket.
     hung_since: Option<Duration>,
     /// Whether a recovery for that is still to come, and how many have come.
@@ -62,8 +65,8 @@ impl Causes {
         self.check_takeovers(cluster);
     }
 
-    /// A stranded worker is left out once, and taken back once. An epoch that holds up a drop is given up once. A worker whose
-    /// bucket alone has been slow for ten seconds may be left out, and taken back.
+    /// A stranded worker is left out once, and taken back once; or again, if another is left out before that has committed.
+    /// An epoch that holds up a drop is given up once. A worker whose bucket alone has been slow for ten seconds may be left out, and taken back.
     fn check_recoveries(&mut self, cluster: &Cluster) {
         let workers = cluster.workers();
         let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
@@ -134,8 +137,11 @@ impl Causes {
             self.recoveries_for_drops += 1;
         } else if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
             assert!(clock::now() < self.recoveries_until || is_any_out && is_return_timely, "a recovery without cause");
-            assert!(recoveries <= 2 * Mark::WorkerStranded.count(), "more recoveries than stranded workers need");
+            self.interrupted_returns += u64::from(self.is_taking_back && clock::now() < self.recoveries_until);
+            let needed = 2 * Mark::WorkerStranded.count() + self.interrupted_returns;
+            assert!(recoveries <= needed, "more recoveries than stranded workers need");
         }
+        self.is_taking_back = is_any_out && is_returning;
     }
 
     /// A leader that can't store a catalog, or can't look up any node's proof, lets a standby try.
