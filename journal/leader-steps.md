@@ -41,6 +41,8 @@ We found four more by reading, and fixed them before the first measurement.
 - Each replacement that was ready took a pass over the catalog, for each other one that was swapped in.
 - Each dropped relation took a pass over all grants and comments.
 
+Deciding one command at a time made a bug of its own, which we found by reading. A `FLUSH` was put off by one commit if commands were waiting, and those could now take longer than that. It now goes behind them.
+
 ## The simulation's charge
 
 The simulation charges each step 5 µs for each allocation and for each KiB, and fails a seed if one takes 100 ms (`simulation/charge`). Processor time would not repeat, and counters in the leader would miss the loop that nobody thought of.

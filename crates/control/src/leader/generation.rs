@@ -303,6 +303,13 @@ impl LiveGeneration {
         self.committing.front().is_some_and(|committing| !committing.contents.flushers.is_empty())
     }
 
+    /// Those who wait for that commit with a `FLUSH`. It will no longer answer them.
+    pub(crate) fn take_flushers(&mut self) -> BTreeSet<Asker> {
+        let Uncommitted { answers, flushers, .. } = &mut self.committing.front_mut().expect("a proposal").contents;
+        answers.retain(|(asker, _)| !flushers.contains(asker));
+        take(flushers)
+    }
+
     /// A busy cluster would pay a data epoch's fixed cost for each such commit, and start the next generation without rest.
     fn commit_for_a_handover(&mut self) {
         if self.recovery.is_busy() { self.cadence.hurry_commit() } else { self.cadence.force_commit() }

@@ -654,6 +654,11 @@ impl Leader {
             let others = self.roster.nodes.iter_mut().filter(|(link, _)| !live.links.contains(link));
             others.for_each(|(_, node)| node.missed_flush = commit.epoch);
         }
+        // The waiting commands may take many barriers. So a flush goes behind them, as a command that only waits for its commit.
+        if !self.commands.is_empty() && live.goes_on() {
+            let flushers = live.take_flushers().into_iter();
+            self.commands.extend(flushers.map(|asker| (now.elapsed, asker, Command::Together(Vec::new()))));
+        }
         let (catalog, status) = live.published(now, !self.commands.is_empty(), out);
         live.note_whole_replacements(&catalog, &commit.trailing);
         self.builds.retain(&live.catalog);

@@ -49,3 +49,19 @@ fn a_drop_gets_into_the_first_barrier_although_other_commands_have_waited_longer
     story.skip().connect("b").wait(1000);
     assert!(story.trace[1].ends_with("! +x +y -doomed"), "{:?}", story.trace);
 }
+
+#[test]
+fn a_flush_waits_for_all_commands_that_came_before_its_commit_however_many_barriers_they_take() {
+    let mut story = Story::running(true);
+    story.stall(UPLOADS).command(Command::Flush).leader.note_unread_inputs(true);
+    (0..3).for_each(|number| _ = story.create(&format!("t{number}"), None));
+    story.resume();
+    for _ in 0..10 {
+        story.now += Duration::from_secs(1);
+        story.happen(Event::Tick);
+        let (_, answers) = most_and_all(&story, "ok");
+        let created = story.committed.iter().count();
+        assert!(answers <= created || created == 3, "{:?}", story.trace);
+    }
+    assert_eq!(most_and_all(&story, "ok"), (1, 4));
+}
