@@ -7,6 +7,7 @@
 - **Fix.** The rows on which an expression of one input fails are [tested against the other input](../errors-of-or-joins.md), by a join that gives no rows.
 - **Also checked.** Tests before and between a choice's keys, keys of either side, a shared key, a test before the `OR`, nested joins and recursive terms, by random conditions under changes.
   Band joins, array joins and moving bounds also make values NULL on failure, and each keeps a test that such a row reaches.
-- **Cost.** If a key or a test before it can fail, the backfill scans the other input twice more. Nothing more is stored while no row fails, unless that input is computed or the join is in a recursive term.
+- **Cost.** If a key or a test before it can fail, the backfill scans the other input two or three times more. Nothing more is stored while no row fails, unless that input is computed,
+  an inequality guards the key, or the join is in a recursive term.
   In a read, an expression of both rows now fails only for pairs whose keys are equal. An upgrade builds the views again that have a join whose condition can fail, and an `OR`, `IN` or `ANY`.
 - **Tests.** `test_errors_of_joins.py`; `test_the_views_that_format_33_had_wrong`.

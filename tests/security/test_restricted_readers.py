@@ -66,6 +66,15 @@ def test_many_hidden_rows_exhaust_no_limit(cluster, view):
             ana.execute("DROP MATERIALIZED VIEW ana.m")
 
 
+def test_no_sample_of_hidden_rows_exhausts_the_time(cluster):
+    """A power with so many digits takes milliseconds, and a sample has thousands of rows."""
+    cluster.sql("INSERT INTO loads SELECT n, 'b', 73512, '1' FROM generate_series(4, 20000) n")
+    ana = share(cluster, VIEWS["in"])
+    ana.execute("SET statement_timeout = '20s'")
+    powers = " + ".join(f"{n}::numeric ^ CASE WHEN pay > 73511 THEN 100000 ELSE 1 END" for n in range(2, 12))
+    assert answer(ana, f"SELECT id FROM v WHERE sign({powers}) > 0") == [(b"1",)]
+
+
 def test_a_row_that_is_shown_still_exhausts_the_limit(cluster):
     with refused("53200"):
         share(cluster, VIEWS["in"]).execute(f"SELECT id FROM v WHERE {COSTLY['repeat'].format('id = 1')}")
@@ -103,6 +112,7 @@ def test_a_views_column_fails_on_no_hidden_row(cluster, view):
     [
         f"SELECT id, pay FROM loads WHERE raw::int > 0 AND {IS_ANAS}",
         "SELECT id, pay FROM loads WHERE raw::int = 1",
+        "SELECT id, pay FROM loads, generate_series(1, raw::int)",
         "SELECT id, pay FROM numbers JOIN members ON x = length(members.tenant) WHERE name = 'ana'",
         f"SELECT * FROM (SELECT id, tenant, pay, sum(raw::int) FROM loads GROUP BY 1, 2, 3) g WHERE {IS_ANAS}",
         "SELECT id, pay FROM loads WHERE tenant = (SELECT tenant FROM members)",

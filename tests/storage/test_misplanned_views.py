@@ -105,6 +105,8 @@ def test_the_views_that_format_33_had_wrong(launch):
         "by_letter": "SELECT id FROM t WHERE u ~* 'ǅ'",
         "by_pattern": "SELECT id FROM t WHERE u ~* u",
         "of_hex": "SELECT try_cast(s AS float8) FROM t",
+        "of_hex_list": "SELECT try_cast('{' || s || '}' AS float8[]) FROM t",
+        "of_hex_array": "SELECT try_cast(ARRAY[s] AS real[]) FROM t",
     }
     kept = "SELECT k, x::real, u ~* '^[a-z]', s::int FROM t JOIN keys ON k = n OR k = id WHERE at > now()"
 

@@ -25,11 +25,13 @@ FAILING = [
     "tags.id = ANY (ARRAY[first, 10 / n])",
     "10 / n > 1 AND tags.id = first OR tags.kind = posts.kind",
     "10 / n > tags.id AND tags.id = first OR tags.kind = posts.kind",
+    "tags.id = first OR tags.id > n + 1 AND tags.id = second::int",
 ]
 GUARDED = [
     "tags.id = first OR second ~ '^[0-9]+$' AND tags.id = second::int",
     "tags.id = first OR tags.kind = posts.kind AND tags.id = second::int",
     "tags.id = first OR tags.kind = 'none' AND tags.id = second::int",
+    "tags.id = first OR n >= tags.id AND tags.id = second::int",
     "(tags.id > 0) = (posts.id > 0) OR tags.id = second::int",
 ]
 
@@ -113,7 +115,7 @@ def test_random_joins_on_or_fail_as_their_queries_do(cluster, seed):
                 assert answer(connection, f"SELECT * FROM {view}") == answer(connection, query), query
 
 
-@pytest.mark.parametrize("condition", [FAILING[0], *GUARDED[:3]])
+@pytest.mark.parametrize("condition", [FAILING[0], *GUARDED[:4]])
 def test_many_bad_rows_are_not_paired_with_all_others(cluster, condition):
     """All pairs would be 900 million, and each error costs microseconds."""
     cluster.sql(
@@ -137,6 +139,9 @@ ABOVE_A_JOIN = [
     "SELECT id FROM (SELECT * FROM loads WHERE id IN (SELECT load FROM bids)) s WHERE {}",
     "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id) s WHERE {}",
     "SELECT id FROM loads JOIN bids ON load = id WHERE {}",
+    "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id WHERE at > now() - interval '99 years') s WHERE {}",
+    "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id WHERE at > now()) s WHERE {}",
+    "SELECT id FROM (SELECT DISTINCT * FROM loads JOIN bids ON load = id) s WHERE {}",
     "SELECT id FROM bids b LEFT JOIN (SELECT * FROM loads JOIN bids ON load = id) s ON b.load = id AND ({})",
 ]
 
@@ -177,3 +182,10 @@ def test_verify_has_the_clock_guard_only_what_it_guards_in_the_view(cluster):
         connection.execute(f"{LOADS}; CREATE VIEW coming AS SELECT * FROM loads WHERE at > now()")
         for view, query in create_views(connection, queries).items():
             assert_is_consistent(connection, view, query)
+
+
+def test_the_clock_guards_an_outer_join_that_it_makes_an_inner_one(cluster):
+    query = "SELECT id FROM bids LEFT JOIN loads ON load = id OR load = 100 / miles WHERE at > now()"
+    assert (
+        cluster.sql(LOADS, f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT * FROM v") == cluster.sql(query) == [(1,)]
+    )

@@ -18,7 +18,8 @@ pub(super) fn parses_floats(plan: &Plan) -> bool {
     let has_any = |ty: &str, names: &[&str]| names.iter().any(|name| ty.contains(name));
     around(plan, r#"],[{"Call":["Cast",1]},"#).any(|(before, after)| {
         let (from, to) = (before.rsplit(',').next().unwrap_or(before), after.split(']').next().unwrap_or(after));
-        has_any(from, &["Text", "Varchar", "Char", "Name"]) && has_any(to, &["Double", "Real"])
+        // An array has its elements' OID.
+        has_any(from, &["Text", "Varchar", "Char", "Name", "Array"]) && has_any(to, &["Double", "Real", "700", "701"])
     })
 }
 

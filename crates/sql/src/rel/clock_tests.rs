@@ -62,23 +62,35 @@ impl Rel {
                 **right = std::mem::replace(&mut **right, Self::unit()).filter(own);
             }
         }
-        self.place_own_clock_tests(moving);
+        self.place_own_clock_tests(false, moving);
         self.inputs_mut().into_iter().for_each(|input| input.place_clock_tests(moving));
     }
 
-    fn place_own_clock_tests(&mut self, moving: &mut MovingClocks) -> Option<()> {
+    /// Moves all tests of the clock in it that can be moved, whether or not they can fail.
+    #[recursive]
+    fn move_clock_tests(&mut self, moving: &mut MovingClocks) {
+        self.inputs_mut().into_iter().for_each(|input| input.move_clock_tests(moving));
+        self.place_own_clock_tests(true, moving);
+    }
+
+    fn place_own_clock_tests(&mut self, must_move: bool, moving: &mut MovingClocks) -> Option<()> {
         let Self::Filter(input, tests) = self else { return None };
         let of_clock = input.clock_columns(tests);
         let is_time = |part: &Scalar| part.is_unfolded() || part.as_var().is_some_and(|it| of_clock.contains(&it));
         let timed = Vec::from_iter(tests.iter().filter(|test| test.has_part(&is_time)).cloned());
-        (timed.iter().any(Scalar::can_fail) && !timed.iter().any(Scalar::is_volatile)).then_some(())?;
+        (timed.iter().any(|test| must_move || test.can_fail()) && !timed.iter().any(Scalar::is_volatile))
+            .then_some(())?;
         let (mut rows, mut joins) = ((**input).clone(), Vec::new());
         rows.take_clock_joins(&of_clock, &mut joins);
-        // Another test of the clock may guard these in a read, and they would pass beneath it here.
+        // Another test of the clock may guard these in a read, so it must go where they go.
+        let has_inner_tests = rows.reads_time(&[]);
+        if has_inner_tests && !must_move {
+            rows.move_clock_tests(moving);
+        }
         (!rows.reads_time(&of_clock)).then_some(())?;
 
         if let [test] = &timed[..]
-            && !fails_by_time(test, &is_time)
+            && !(must_move || has_inner_tests || fails_by_time(test, &is_time))
         {
             let mut timeless = test.clone();
             timeless.replace(&|part| is_time(part).then(|| Scalar::null(part.ty)));
@@ -177,11 +189,14 @@ impl Rel {
         })
     }
 
-    /// Whether any of these `columns` is a copy of a key of a grouping.
+    /// Whether any of these `columns` is a copy of a key of a grouping, beneath which no join drops rows.
     #[recursive]
     fn has_group_key(&self, columns: BTreeSet<Id>) -> bool {
         match self {
-            Self::Aggregate { keys, .. } => keys.iter().any(|key| columns.contains(&key.0.id)),
+            Self::Aggregate { input, keys, .. } => {
+                keys.iter().any(|key| columns.contains(&key.0.id))
+                    && !input.has(&|it| matches!(it, Self::Join { .. } | Self::Unnest(..)))
+            }
             Self::Project(input, own) => {
                 let copied = own.iter().filter(|it| columns.contains(&it.0.id)).filter_map(|it| it.1.as_var());
                 input.has_group_key(copied.map(|var| var.id).collect())

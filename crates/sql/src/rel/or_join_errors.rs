@@ -27,6 +27,32 @@ struct Suspects {
     keys: Vec<(Scalar, Scalar)>,
     /// The tests that the other row must not be false in.
     guards: Vec<Scalar>,
+    /// The inequalities that a pair must pass, each with the value of the suspect first.
+    bounds: Vec<(Scalar, Comparison, Scalar)>,
+}
+
+/// A `part` of a choice as an inequality of a value of one `side` with one of the other, if it tests that such a one is true.
+fn as_bound(part: &Scalar, inputs: [&Rel; 2], side: usize) -> Option<(Scalar, Comparison, Scalar)> {
+    use Comparison::{AtLeast, AtMost, Greater, Less};
+    let (Node::Call(Function::IsTrue, _), [tested]) = (&part.node, part.arguments()) else { return None };
+    let Node::Call(Function::Compare(comparison @ (Less | AtMost | Greater | AtLeast)), values) = &tested.node else {
+        return None;
+    };
+    let is_of = |value: &Scalar, side: usize| reads_only(value, &inputs[side].ids()) && !value.columns().is_empty();
+    let ways = [(&values[0], *comparison, &values[1]), (&values[1], comparison.flip(), &values[0])];
+    let (own, comparison, other) = ways.into_iter().find(|it| is_of(it.0, side) && is_of(it.2, 1 - side))?;
+    Some((own.clone().or_null(), comparison, other.clone().or_null()))
+}
+
+/// [`Scalar::fails`], in a form that is quick for a cast of text even if it fails on most rows.
+fn fails(value: &Scalar) -> Scalar {
+    match (&value.node, value.arguments()) {
+        (Node::Call(Function::Key, _), [inner]) => fails(inner),
+        (Node::Call(Function::Cast, _), [text]) if text.ty.is_text() && !text.can_fail() => {
+            Scalar::test(Function::And, vec![text.is_null().not(), value.clone().or_null().is_null()])
+        }
+        _ => value.fails(),
+    }
 }
 
 /// The values by which a `part` of a choice can fail, each with the input that it reads; or `None` if one reads both.
@@ -41,7 +67,7 @@ fn fallible_values<'a>(part: &'a Scalar, inputs: [&Rel; 2]) -> Option<Vec<(usize
     }
 }
 
-/// An equivalent of a `choice`, in which a key that is NULL guards what follows it, and what fails by both rows follows all keys.
+/// An equivalent of a `choice`, in which a key or an inequality that is NULL guards what follows it, and what fails by both rows follows all keys.
 fn with_keys_as_guards(choice: &Scalar, inputs: [&Rel; 2]) -> Scalar {
     let mut parts = choice.clone().conjuncts();
     if parts.len() == 1 || !choice.can_fail() {
@@ -49,8 +75,11 @@ fn with_keys_as_guards(choice: &Scalar, inputs: [&Rel; 2]) -> Scalar {
     }
     let last_key = parts.iter().rposition(|part| keys_of(part, inputs).is_some()).expect("each choice has a key");
     for place in 0..=last_key {
-        if keys_of(&parts[place], inputs).is_some() {
-            parts[place] = Scalar::test(Function::IsTrue, vec![parts[place].clone()]);
+        let is_true = Scalar::test(Function::IsTrue, vec![parts[place].clone()]);
+        let is_guard = as_bound(&is_true, inputs, 0).is_some()
+            && parts[place + 1..].iter().take(last_key - place).any(Scalar::can_fail);
+        if is_guard || keys_of(&parts[place], inputs).is_some() {
+            parts[place] = is_true;
         } else if fallible_values(&parts[place], inputs).is_none() {
             parts.push(parts[place].clone());
             parts[place] = parts[place].clone().or_null();
@@ -67,11 +96,14 @@ fn suspects(choices: &[Scalar], inputs: [&Rel; 2]) -> Vec<Suspects> {
         let parts = choice.clone().conjuncts();
         // What follows the last key is reached only by pairs with equal keys.
         let last_key = parts.iter().rposition(|part| keys_of(part, inputs).is_some()).expect("each choice has a key");
-        for part in &parts[..=last_key] {
+        for (place, part) in parts[..=last_key].iter().enumerate() {
             for (side, value) in fallible_values(part, inputs).unwrap_or_default() {
-                let test = Scalar::test(Function::And, [&of_side[side][..], &[value.fails()]].concat());
-                let found = Suspects { side, test, keys: keys.clone(), guards: of_side[1 - side].clone() };
-                match all.iter_mut().find(|it| (it.side, &it.keys, &it.guards) == (side, &found.keys, &found.guards)) {
+                let test = Scalar::test(Function::And, [&of_side[side][..], &[fails(value)]].concat());
+                let bounds = parts[..place].iter().filter_map(|earlier| as_bound(earlier, inputs, side)).collect();
+                let found = Suspects { side, test, keys: keys.clone(), guards: of_side[1 - side].clone(), bounds };
+                match all.iter_mut().find(|it| {
+                    (it.side, &it.keys, &it.guards, &it.bounds) == (side, &found.keys, &found.guards, &found.bounds)
+                }) {
                     Some(known) => known.test = Scalar::test(Function::Or, vec![known.test.clone(), found.test]),
                     None => all.push(found),
                 }
@@ -83,6 +115,17 @@ fn suspects(choices: &[Scalar], inputs: [&Rel; 2]) -> Vec<Suspects> {
         }
     }
     all
+}
+
+fn join(
+    left: Rel,
+    kind: JoinKind,
+    right: Rel,
+    keys: Vec<(Scalar, Scalar)>,
+    tests: Vec<Scalar>,
+    method: JoinMethod,
+) -> Rel {
+    Rel::Join { left: Box::new(left), right: Box::new(right), kind, keys, tests, method }
 }
 
 impl Rel {
@@ -108,24 +151,58 @@ impl Rel {
     pub(super) fn checks_of_unequal_pairs(&self, ids: &mut Ids) -> Vec<Self> {
         let Self::Join { left, right, keys: shared, tests, .. } = self else { return Vec::new() };
         let (inputs, index) = ([&**left, &**right], place_of_or(tests, [left, right]));
-        let check = |Suspects { side, test, keys, guards }| {
-            let (suspects, others) = (inputs[side].clone().filter(vec![test]), inputs[1 - side].clone().filter(guards));
-            let keys = shared.iter().cloned().chain(keys).map(|(a, b)| if side == 0 { (b, a) } else { (a, b) });
-            others.check_against(suspects, keys.collect(), tests, ids)
+        let check = |Suspects { side, test, keys, guards, bounds }| {
+            let (mut suspects, others) =
+                (inputs[side].clone().filter(vec![test]), inputs[1 - side].clone().filter(guards));
+            let has_guarding_keys = !keys.is_empty();
+            let keys = Vec::from_iter(
+                shared.iter().cloned().chain(keys).map(|(a, b)| if side == 0 { (b, a) } else { (a, b) }),
+            );
+            // Guarded rows may be most of a table, so those that plainly reach no failure are dropped first.
+            if self.work_tables().is_empty() {
+                suspects = if has_guarding_keys { suspects.with_partners_in(&others, &keys, ids) } else { suspects };
+                suspects = bounds.into_iter().fold(suspects, |rows, bound| rows.within_reach_of(&others, bound, ids));
+            }
+            others.check_against(suspects, keys, tests, ids)
         };
         index.into_iter().flat_map(|index| suspects(tests[index].arguments(), inputs)).map(check).collect()
     }
 
+    /// Those of these rows that have a match among `others`, whose values come first in `keys`. Only distinct keys are stored.
+    fn with_partners_in(self, others: &Self, keys: &[(Scalar, Scalar)], ids: &mut Ids) -> Self {
+        let mut among = |rows: Self, own: &[Scalar], other_rows: Self, theirs: &[Scalar]| {
+            let (mark, columns) = (ids.var(Type::Boolean), keep(rows.columns()));
+            let groups = Vec::from_iter(theirs.iter().map(|key| ids.define(key.clone())));
+            let keys = own.iter().cloned().zip(groups.iter().map(|key| key.0.into())).collect();
+            let distinct = other_rows.aggregate(groups, Vec::new());
+            let marked = join(rows, JoinKind::Mark(mark), distinct, keys, Vec::new(), JoinMethod::Broadcast);
+            marked.filter(vec![mark.into()]).project(columns)
+        };
+        let (theirs, own): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
+        let partners = among(others.clone(), &theirs, self.clone(), &own);
+        among(self, &own, partners, &theirs)
+    }
+
+    /// Those of these rows that pass an inequality with any of `others`, and so with their least or greatest value.
+    fn within_reach_of(
+        self,
+        others: &Self,
+        (own, comparison, other): (Scalar, Comparison, Scalar),
+        ids: &mut Ids,
+    ) -> Self {
+        let fold = if matches!(comparison, Comparison::Less | Comparison::AtMost) { Fold::Max } else { Fold::Min };
+        let (mut calls, columns, mark) = (Vec::new(), keep(self.columns()), ids.var(Type::Boolean));
+        let extreme = Aggregate::extreme(fold, other, |call| {
+            calls.push((ids.var(call.ty()), call));
+            calls[0].0.into()
+        });
+        let (extremes, test) = (others.clone().aggregate(Vec::new(), calls), own.compare(comparison, extreme));
+        let marked = join(self, JoinKind::Mark(mark), extremes, Vec::new(), vec![test], JoinMethod::Partitioned);
+        marked.filter(vec![mark.into()]).project(columns)
+    }
+
     /// A query that fails if the `tests` do on any of these rows and a suspect with equal `keys`.
     fn check_against(self, suspects: Self, keys: Vec<(Scalar, Scalar)>, tests: &[Scalar], ids: &mut Ids) -> Self {
-        let join = |left: Self, kind, right: Self, keys, tests, method| Self::Join {
-            left: Box::new(left),
-            right: Box::new(right),
-            kind,
-            keys,
-            tests,
-            method,
-        };
         // Only a partitioned join can read a level of a recursion.
         if !(self.work_tables().is_empty() && suspects.work_tables().is_empty()) {
             return join(self, JoinKind::Inner, suspects, keys, tests.to_vec(), JoinMethod::Partitioned);

@@ -40,7 +40,7 @@ impl Rel {
     pub(super) fn push(self, mut tests: Vec<Scalar>) -> Self {
         if !matches!(self, Self::Filter(..) | Self::Join { .. })
             && tests.iter().any(is_held)
-            && (self.can_fail() || tests.iter().any(|test| test.can_fail() && !is_held(test)))
+            && (self.can_fail() || tests.iter().any(Scalar::can_fail))
         {
             let (held, others) = tests.into_iter().partition(is_held);
             return self.push(others).filter(held);
@@ -145,7 +145,14 @@ impl Rel {
                 return left.join(JoinKind::Inner, *right, own).push(tests);
             }
             Self::Join { left, right, kind, tests: mut own, .. } => {
-                let for_left = if kind == JoinKind::Full { Vec::new() } else { take(&mut tests, &left.ids()) };
+                let mut for_left = if kind == JoinKind::Full { Vec::new() } else { take(&mut tests, &left.ids()) };
+                // A comparison with the clock makes an outer join an inner one, as it does in a read, and may then guard its condition.
+                if let JoinKind::Compare(sign) = kind
+                    && tests.iter().any(|test| rejects_nulls(test, &[sign.id].into()))
+                    && left.has(&|it| matches!(it, Self::Join { kind: JoinKind::Left, tests, .. } if tests.iter().any(Scalar::can_fail)))
+                {
+                    for_left.push(own[0].arguments()[0].is_null().not());
+                }
                 let mut for_right = Vec::new();
                 if let JoinKind::Left | JoinKind::Mark(_) = kind {
                     let mut inferred = across_equalities(&[&own[..], &for_left].concat());

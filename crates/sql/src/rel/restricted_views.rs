@@ -74,8 +74,7 @@ impl Rel {
             Self::Aggregate { keys, .. } if keys.is_empty() => false,
             Self::Recursion(_) | Self::Values(..) => false,
             _ if self.reads_only_clock() => false,
-            Self::Filter(input, _) => can_fail() || input.may_fail_on_hidden_rows(true),
-            Self::Unnest(input, ..) => may_be_dropped && can_fail() || input.may_fail_on_hidden_rows(true),
+            Self::Filter(input, _) | Self::Unnest(input, ..) => can_fail() || input.may_fail_on_hidden_rows(true),
             Self::Join { left, right, kind, .. } => {
                 can_fail()
                     || left.may_fail_on_hidden_rows(may_be_dropped || *kind == JoinKind::Inner)

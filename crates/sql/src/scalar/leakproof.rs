@@ -1,6 +1,6 @@
 //! Which expressions can exhaust a limit on memory or time. No handler turns that into a NULL, so it tells of the row that causes it.
 
-use super::{Documents, Function, Node, Scalar};
+use super::{Documents, Function, Math, Node, Scalar};
 use crate::value::Type;
 
 /// The most bytes of a constant that counts as small. A `CASE` copies one into each row that takes it, and only then.
@@ -16,6 +16,9 @@ impl Scalar {
     pub fn may_grow(&self) -> bool {
         self.has_part(&|part| match &part.node {
             Node::Literal(text) => text.as_ref().is_some_and(|text| text.len() > MAX_SMALL_LITERAL_BYTES),
+            Node::Call(Function::Math(Math::Abs | Math::Negate | Math::Round(_) | Math::Sign), _) => false,
+            // A power may have a hundred thousand digits.
+            Node::Call(Function::Math(_), _) if part.ty == Type::Numeric => true,
             _ => has_any_size(part.ty) && part.can_fail_itself() && !part.is_member(),
         })
     }
