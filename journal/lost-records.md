@@ -38,6 +38,9 @@ Damage that only a query or a compaction has met starts no rebuild. Nothing is h
 
 ## In the simulation
 
-The seeds from 9,000,000 end with three recoveries. Each can't read some records, runs of views or tables, backlogs, manifests, or catalogs and earlier commits: they are flipped, missing, refused or hanging, with or without their replicas.
+The seeds from 9,000,000 end with three recoveries. The first can't read the records that have all rows of a new, sparse view, which clients then copy. Each of the others can't read some records, runs of views or tables, backlogs, manifests, or catalogs and earlier commits: they are flipped, missing, refused or hanging, with or without their replicas.
 Clients create, share, roll up and drop views meanwhile. Rows are checked at every commit as ever. What is excused, once a read has been failed, is an error of damage, a view that trails, and a view that loses its state.
 After the fault, every view must come back, and every relation be read.
+
+With the stand-in planted again, 16 of 30 seeds of a first version failed, but all because the check of a backfill's invariant couldn't read the stand-in. With that check told to skip what it can't read, no seed reported a failure:
+the random views are dense, and always had an older run that led the scan to the damage. So the sparse view was added. With the same check skipped, 7 of 12 seeds then committed a view that lacked rows.

@@ -14,7 +14,7 @@ use seamline_core::index::Truncation;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_core::skew::{Deal, Reader, Salting, Site, Skew};
 use seamline_core::{Changes, RelationId, Result, SqlState};
-use seamline_model::{Planner, SHAPES, Shape, batch_of, recompute, with_long_keys};
+use seamline_model::{Op, Planner, SHAPES, Shape, batch_of, recompute, with_long_keys};
 use seamline_store::Layout;
 use tokio::time::sleep;
 
@@ -61,6 +61,22 @@ impl Session {
     pub(super) async fn create_view(&self) -> Result<()> {
         let Some(view) = self.random_view(self.id_of(Table::Static)?) else { return Ok(()) };
         self.create(relation(self.next_name(), Kind::View(view))).await
+    }
+
+    pub(super) async fn create_sparse_view(&self) -> Result<()> {
+        let (heap, next_key) = (self.id_of(Table::Heap)?, -1 - self.world.audit().ledger.inserts.len() as i64);
+        let rows = Box::new(Plan::Scan { relation: heap, columns: vec![0, 1, 2] });
+        let plan = Plan::Filter(rows, Op::Between(i64::MIN, next_key).of(&[0, 0]));
+        self.create(relation(self.next_name(), Kind::View(View::new(Default::default(), plan)))).await
+    }
+
+    pub(super) async fn copy_view(&self, view: RelationId) -> Result<()> {
+        let latest = self.world.audit().latest().expect("a commit");
+        if !latest.catalog.get(view).is_some_and(|view| self.world.audit().ledger.is_alive(view)) {
+            return Ok(());
+        }
+        let plan = Plan::Scan { relation: view, columns: vec![0, 1, 2] };
+        self.create(relation(self.next_name(), Kind::View(View::new(Default::default(), plan)))).await
     }
 
     pub(super) async fn share(&self) -> Result<()> {

@@ -8,7 +8,7 @@ mod evolve;
 mod read;
 mod write;
 
-use seamline_core::{Error, SqlState};
+use seamline_core::{Error, RelationId, SqlState};
 use seamline_model::Value;
 use seamline_node::Worker;
 
@@ -31,6 +31,10 @@ pub enum Task {
     /// Creates a view or an index that overlaps with a view that exists.
     Share,
     RollUp,
+    /// Creates a view that has only the rows of later inserts.
+    CreateSparseView,
+    /// Creates a copy of this view.
+    CopyView(RelationId),
     ReplaceView,
     DropView,
     SetRateLimit,
@@ -77,6 +81,8 @@ impl Session {
             Task::CreateTables => self.create_tables().await,
             Task::CreateView => self.create_view().await,
             Task::RollUp => self.roll_up().await,
+            Task::CreateSparseView => self.create_sparse_view().await,
+            Task::CopyView(view) => self.copy_view(view).await,
             Task::Share => self.share().await,
             Task::ReplaceView => self.replace_view().await,
             Task::DropView => self.drop_view().await,

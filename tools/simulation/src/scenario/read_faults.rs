@@ -13,17 +13,33 @@ use crate::marks::Mark;
 use crate::world::ReadFault;
 use crate::{clock, dice};
 
-/// How many recoveries of a seed have such a fault. The first meets a record of the WAL, which only recoveries read.
-const RECOVERIES: usize = 3;
+/// How many recoveries of a seed have a fault that is drawn at random.
+const RANDOM_RECOVERIES: usize = 2;
 /// How long the workload gets to store something of the wanted kind.
 const SEARCH: Duration = Duration::from_secs(10);
 
 impl Scenario {
     pub(super) fn fail_reads(&mut self) {
-        let others = std::iter::repeat_with(|| dice::pick(&Kind::ALL));
-        for kind in [Kind::Record].into_iter().chain(others).take(RECOVERIES) {
-            self.recover_without(kind);
+        self.recover_without_a_views_only_rows();
+        (0..RANDOM_RECOVERIES).for_each(|_| self.recover_without(dice::pick(&Kind::ALL)));
+    }
+
+    /// All rows of a view are in the damaged records, so a backfill from it has no run that would lead it to the damage.
+    fn recover_without_a_views_only_rows(&mut self) {
+        let (world, worker) = (self.cluster.world, dice::pick(&self.cluster.workers()));
+        let sparse = world.audit().latest().expect("a commit").catalog.next_id();
+        self.gets_through(worker, Task::CreateSparseView);
+        self.finish_backfills();
+        self.gets_through(worker, Task::Insert);
+        let records = world.audit().extents_of(Kind::Record);
+        Mark::RecordHarmed.hit_if(!records.is_empty());
+        world.fail_reads(&records, ReadFault::Flipped, false);
+        self.crash_some();
+        for _ in 0..3 {
+            self.work_for(Duration::from_secs(2), |_| {});
+            self.begin(Task::CopyView(sparse));
         }
+        self.outlive_the_fault();
     }
 
     fn recover_without(&mut self, kind: Kind) {
@@ -42,12 +58,21 @@ impl Scenario {
             extents = vec![dice::pick(&extents)];
         }
         world.fail_reads(&extents, dice::pick(&ReadFault::ALL), dice::chance(0.5));
+        self.crash_some();
+        self.outlive_the_fault();
+    }
+
+    /// Crashes one worker, or all nodes.
+    fn crash_some(&mut self) {
         let (one, is_blackout) = (dice::pick(&self.cluster.workers()), dice::chance(0.5));
         for node in self.cluster.nodes().into_iter().filter(|node| is_blackout || node.name == one) {
             self.cluster.crash(node.name, dice::millis(1..2_000));
         }
+    }
+
+    fn outlive_the_fault(&mut self) {
         self.build_views_for(dice::millis(2_000..20_000));
-        world.heal();
+        self.cluster.world.heal();
         self.build_views_for(dice::millis(0..3_000));
         self.calm();
         self.release_until("no view stays failed for the damage", TIMEOUT, |this| {
