@@ -183,6 +183,20 @@ def test_a_lost_file_is_replaced_although_nothing_changes(lake):
     assert lake.full_writes() == 2
 
 
+def test_a_refusal_of_the_bucket_is_not_taken_for_a_lost_file(lake):
+    cluster = lake.launch(workers=1)
+    lake.bucket.refuse(lambda request: "list-type" in request)
+    lake.start(keep_snapshots=2)
+    for _ in range(3):
+        lake.commit("UPDATE t SET n = n + 1 WHERE id = 1")
+    lake.bucket.refuse(lambda _: True)
+    cluster.sql("UPDATE t SET n = n + 1 WHERE id = 1")
+    lake.await_down("403")
+    lake.bucket.refuse(lambda _: False)
+    lake.check_all_readers()
+    assert lake.full_writes() == 1
+
+
 def test_the_files_of_0_33_are_replaced_unread(lake):
     """They have no checksums."""
     with release_of_format_33():

@@ -62,9 +62,10 @@ def test_each_snapshot_is_the_view_at_its_epoch(lake):
     for condition in "id = 1000", "id > 20000", "n >= 30", "note < '1'", "note IS NULL":
         assert lake.rows(row_filter=condition) == bag(cluster.sql(f"SELECT * FROM v WHERE {condition}"))
     # A change that is undone within an epoch is none.
+    snapshots = lake.snapshots()
     cluster.sql("BEGIN", "UPDATE t SET n = n + 1", "UPDATE t SET n = n - 1", "COMMIT")
     cluster.pass_commits(10)
-    assert len(lake.versions()) == len(snapshots)
+    assert len(lake.snapshots()) == len(snapshots)
     cluster.sql("TRUNCATE t")
     lake.check_all_readers()
     assert lake.snapshots()[-1].summary["total-data-files"] == "0"
@@ -153,6 +154,8 @@ def test_kills_in_the_middle_of_commits_lose_and_repeat_nothing(lake):
             assert forward()[0] == 409
         lake.check_all_readers()
         assert len(lake.versions()) == count + 1, moment
+        operations = [it.summary.operation.value for it in lake.snapshots()]
+        assert all(after == "append" for it, after in itertools.pairwise([*operations, None]) if it == "replace")
     cluster.kill()
     cluster.start()
     patiently(cluster.sql, change(rng, 99))
@@ -245,6 +248,11 @@ def test_files_and_snapshots_do_not_pile_up(lake):
         }
         assert total["delete-files"] <= total["data-files"] <= 13 and 3 * total["position-deletes"] < total["records"]
         until(lambda: len(lake.versions()) <= 4 + 1 + 1, "the oldest snapshots have expired")
+        # Each `replace` comes with one of the untagged others, and none outlasts its parent.
+        snapshots = lake.snapshots()
+        kept = {it.snapshot_id for it in snapshots}
+        compactions = [it for it in snapshots if it.summary.operation.value == "replace"]
+        assert len(snapshots) <= 2 * (4 + 1) and all(it.parent_snapshot_id in kept for it in compactions)
     lake.check_all_readers()
     until(lambda: lake.stored() == lake.needed(), "only the snapshots' files are left")
     assert lake.rows(tagged) == first_rows and len(lake.versions()) >= 5 and lake.full_writes() == 1

@@ -92,6 +92,16 @@ class Bucket(Relay):
         meta = f"etcd://127.0.0.1:{self.etcd_port}/cluster"
         return {"store": "s3://bucket/cluster", "meta": meta, "environment": environment}
 
+    def refuse(self, is_refused):
+        """Answers 403 to each read for whose first line this returns true."""
+
+        def drops(connection, data, is_request):
+            if is_request and data.startswith((b"GET /", b"HEAD /")) and is_refused(data.partition(b"\r\n")[0].decode()):
+                connection.client.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+                return True
+
+        self.drops = drops
+
     def _put(self, path, body=None):
         with contextlib.suppress(OSError):
             return urllib.request.urlopen(

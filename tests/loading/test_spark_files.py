@@ -86,6 +86,9 @@ def test_only_committed_files_are_loaded(stack, launch, folder, place):
     for path, saying in ("mixed/", "no marker of the jobs"), ("gap/", "it lacks batch 10"):
         with refused("0A000", saying):
             ids(path)
+    if place == "bucket":
+        bucket.refuse(lambda request: "list-type" in request)
+        assert ids("jobs_csv/k=a/part-00000-tid-7-a-c000.csv") == [2]
 
 
 def julian_day(year, month, day):

@@ -35,6 +35,9 @@ pub trait Warehouse: Storage {
     /// Fails unless files may be written beneath a URL.
     fn check(&self, url: &str) -> Result<()>;
 
+    /// The sizes of some files, in their order. It needs no right to list their folder.
+    fn sizes(&self, urls: &[String]) -> Result<Vec<u64>>;
+
     /// Stores new files, so that they outlast a crash. One whose write has failed may be left incomplete.
     fn write_all(&self, files: Vec<(String, Bytes)>) -> Result<()>;
 

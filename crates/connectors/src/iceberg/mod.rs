@@ -174,10 +174,10 @@ impl<'a> Connection<'a> {
     }
 
     /// Whether the unconfirmed commit can be sent again.
-    async fn can_resend(&self, table: &Arc<Table>) -> Result<bool> {
+    async fn can_resend(&self, table: &Table) -> Result<bool> {
         let Some(commit) = self.kept.unconfirmed.clone().filter(|commit| commit.fits(table)) else { return Ok(false) };
-        let (external, table) = (self.external.clone(), table.clone());
-        match blocking(move |_| commit.check_files(&*external, &table)).await {
+        let external = self.external.clone();
+        match blocking(move |_| commit.check_files(&*external)).await {
             Err(error) if needs_all_rows(&error) => Ok(false),
             checked => checked.map(|()| true),
         }

@@ -119,7 +119,9 @@ impl<'a> Round<'a> {
             *cache = KeyCache::default();
             let mut draft = Draft::new(external.clone(), self.table, &self.layout, &self.key, cache);
             if is_by_a_sink {
-                draft.supersede().or_else(|error| if needs_all_rows(&error) { Ok(()) } else { Err(error) })?;
+                // Damage to a list without a checksum may lead anywhere.
+                let is_unreadable = |error: &Error| needs_all_rows(error) || error.state == SqlState::FORBIDDEN;
+                draft.supersede().or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })?;
             }
             if let Some(baseline) = baseline {
                 draft.restore(baseline);
@@ -264,10 +266,12 @@ impl<'a> Round<'a> {
         since: Position,
         mut visit: impl FnMut(&RecordBatch, &[Hash], &[i64]) -> Result<()>,
     ) -> Result<()> {
-        let Some(mut feed) = self.wait(changes_since(self.snapshot, self.relation, Some(since)))? else {
+        let lost = |error: Error| if error.is_damage() { NEEDS_ALL_ROWS.error(error.message) } else { error };
+        let feed = self.wait(changes_since(self.snapshot, self.relation, Some(since))).map_err(lost)?;
+        let Some(mut feed) = feed else {
             return Err(NEEDS_ALL_ROWS.error("the changes since its snapshot are not retained"));
         };
-        while let Some(event) = self.wait(feed.try_next())? {
+        while let Some(event) = self.wait(feed.try_next()).map_err(lost)? {
             let ChangeFeedEvent::Changes(_, changes) = event else { continue };
             let rows = self.batch(self.columns.iter().map(|&column| &changes.columns[column]))?;
             visit(&rows, &self.places(&rows)?, &changes.weights)?;
@@ -304,8 +308,8 @@ impl<'a> Round<'a> {
     }
 }
 
-/// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged, missing or out of reach.
+/// Whether only all rows can bring the table up to date, as when the changes or the table's files are damaged or missing.
+/// A request that the table's bucket has refused or failed says nothing of its files.
 pub fn needs_all_rows(error: &Error) -> bool {
-    error.is_damage()
-        || [NEEDS_ALL_ROWS, SqlState::MISSING, SqlState::FORBIDDEN, BAD_FILE_FORMAT].contains(&error.state)
+    [NEEDS_ALL_ROWS, SqlState::MISSING, BAD_FILE_FORMAT].contains(&error.state)
 }

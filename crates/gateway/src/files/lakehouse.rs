@@ -67,13 +67,6 @@ async fn list_with_logs(external: &External, path: &str) -> Result<(Vec<File>, L
     match external.place_of(&start)? {
         Place::Bucket(bucket) => {
             let mut logs = check_objects(external, &**bucket, &start, &files, markers).await?;
-            // The listing of one file hasn't shown the markers beside it.
-            let is_of_a_job = files[0].url == start && job_of(name_of(&start)).is_some();
-            if let Some(folder) = folders_of(&start).next().filter(|it| is_of_a_job && external.place_of(it).is_ok()) {
-                let (storage, url) = (external.clone(), folder.to_owned());
-                let beside = compute(move || Storage::list(&storage, &url)).await?;
-                beside.iter().for_each(|(name, _)| logs.note(&format!("{folder}/{name}")));
-            }
             logs.retain_for(files.iter().map(|it| &*it.url));
             Ok((files, logs))
         }
@@ -112,6 +105,13 @@ async fn check_objects(
     let searches = Vec::from_iter(folders_of(start).filter(|folder| external.place_of(folder).is_ok()).map(search));
     let searched = BTreeMap::from_iter(try_join_all(searches).await?.into_iter().flatten());
     searched.values().flatten().for_each(|url| markers.note(url));
+    // The listing of one file hasn't shown the markers beside it.
+    let is_of_a_job = is_file && job_of(name_of(start)).is_some();
+    if let Some(folder) = folders_of(start).next().filter(|it| is_of_a_job && searched.contains_key(it)) {
+        let (storage, url) = (external.clone(), folder.to_owned());
+        let beside = compute(move || Storage::list(&storage, &url)).await?;
+        beside.iter().for_each(|(name, _)| markers.logs.note(&format!("{folder}/{name}")));
+    }
     let is_visible = |folder: &str| folder.len() >= start.len() || searched.contains_key(folder);
     files.iter().try_for_each(|file| markers.check(&file.url, is_visible))?;
     Ok(markers.logs)

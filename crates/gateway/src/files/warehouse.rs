@@ -11,7 +11,7 @@ use seamline_core::Result;
 use seamline_lakehouse::Warehouse;
 use tokio::runtime::Handle;
 
-use super::external::{External, IO_ERROR, Place, forbidden, inside, key};
+use super::external::{External, IO_ERROR, Place, forbidden, inside, key, of_bucket, of_disk};
 use super::new_file::{failed, make_folder};
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -24,6 +24,16 @@ impl Warehouse for External {
 
     fn check(&self, url: &str) -> Result<()> {
         self.place_of(url).map(drop)
+    }
+
+    fn sizes(&self, urls: &[String]) -> Result<Vec<u64>> {
+        let size = async |url: &String| match self.place_of(url)? {
+            Place::Folder(root) => fs::metadata(inside(root, url)?).map(|it| it.len()).map_err(|it| of_disk(url, it)),
+            Place::Bucket(bucket) => {
+                async { bucket.head(&key(url)?).await }.await.map(|it| it.size).map_err(|it| of_bucket(url, it))
+            }
+        };
+        Handle::current().block_on(stream::iter(urls).map(size).buffered(REQUESTS_AT_ONCE).try_collect())
     }
 
     fn write_all(&self, files: Vec<(String, Bytes)>) -> Result<()> {

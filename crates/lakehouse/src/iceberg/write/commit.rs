@@ -13,10 +13,10 @@ use serde_json::{Value, json};
 
 use super::layout::Layout;
 use super::manifests::{self, Entry, File};
-use super::names::{DATA, METADATA, check_stored, random_id};
+use super::names::{check_stored, random_id};
 use super::table::{MAIN, OPERATION, Reference, Table, TableSnapshot};
 use crate::iceberg::manifest::{ADDED, DELETED, EXISTING};
-use crate::storage::Storage;
+use crate::storage::Warehouse;
 
 /// Snapshots whose files are stored, and that the catalog may not have yet.
 pub struct Commit {
@@ -27,9 +27,8 @@ pub struct Commit {
     updates: Vec<Value>,
     /// Each is the parent of the next.
     snapshots: Vec<TableSnapshot>,
-    /// The paths and sizes of their data and delete files, and of their manifests and lists.
+    /// The paths and sizes of all their files.
     files: Vec<(String, u64)>,
-    manifests: Vec<(String, u64)>,
 }
 
 /// How a snapshot differs from its parent.
@@ -66,8 +65,8 @@ impl Commit {
             let id = if layout.is_new { -1 } else { layout.id() };
             updates.push(json!({"action": "set-current-schema", "schema-id": id}));
         }
-        let (snapshots, files, manifests) = Default::default();
-        Self { made_for: state(table), requirements, updates, snapshots, files, manifests }
+        let (snapshots, files) = Default::default();
+        Self { made_for: state(table), requirements, updates, snapshots, files }
     }
 
     /// Adds a snapshot with the `kept` files of its parent, to which it adds its new ones. Returns the manifests to store for it.
@@ -96,7 +95,7 @@ impl Commit {
         let manifests = manifests::encode(table, layout, &snapshot, &entries)?;
         snapshot.manifest_list = manifests.last().expect("their list").0.clone();
         self.snapshots.push(snapshot);
-        self.manifests.extend(manifests.iter().map(|(path, contents)| (path.clone(), contents.len() as u64)));
+        self.files.extend(manifests.iter().map(|(path, contents)| (path.clone(), contents.len() as u64)));
         kept.extend(entries.into_iter().filter(|it| it.status != DELETED).map(|it| Entry { status: EXISTING, ..it }));
         Ok(manifests)
     }
@@ -112,10 +111,8 @@ impl Commit {
     }
 
     /// Fails if one of its files is gone, as when a clean-up has taken it for an orphan. It blocks.
-    pub fn check_files(&self, storage: &dyn Storage, table: &Table) -> Result<()> {
-        [(DATA, &self.files), (METADATA, &self.manifests)].into_iter().try_for_each(|(kind, files)| {
-            check_stored(storage, table, kind, files.iter().map(|(path, bytes)| (&**path, *bytes)))
-        })
+    pub fn check_files(&self, warehouse: &dyn Warehouse) -> Result<()> {
+        check_stored(warehouse, self.files.iter().map(|(path, bytes)| (&**path, *bytes)))
     }
 
     /// The request for a table that it [fits](Self::fits).

@@ -19,7 +19,7 @@ use super::files::{Encoder, SLICE_BYTES, decode, decode_deletes, encode_deletes}
 use super::keys::{KeyCache, key_hashes};
 use super::layout::Layout;
 use super::manifests::{self, Entry, File};
-use super::names::{DATA, check_stored, checksum_of};
+use super::names::{check_stored, checksum_of};
 use super::rows::{read_rows, with_deletes};
 use super::table::{REPLACE, Table, TableSnapshot};
 use crate::BAD_FILE_FORMAT;
@@ -271,7 +271,7 @@ impl<'a> Draft<'a> {
     }
 
     fn check_stored(&self, entries: &[Entry]) -> Result<()> {
-        check_stored(&*self.warehouse, self.table, DATA, entries.iter().map(|it| (&*it.file.path, it.file.bytes)))
+        check_stored(&*self.warehouse, entries.iter().map(|it| (&*it.file.path, it.file.bytes)))
     }
 
     fn current_entries(&self) -> Result<Vec<Entry>> {

@@ -8,12 +8,11 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use foldhash::HashMap;
-use seamline_core::{Result, SqlState};
+use seamline_core::Result;
 
 use super::table::Table;
 use crate::damaged;
-use crate::storage::{Storage, url_of};
+use crate::storage::{Warehouse, url_of};
 
 pub const DATA: &str = "data";
 pub const METADATA: &str = "metadata";
@@ -55,19 +54,14 @@ pub fn verify(path: &str, contents: &[u8]) -> Result<()> {
     }
 }
 
-/// Fails unless one of a table's folders has these files, given by their paths and sizes.
-pub fn check_stored<'a>(
-    storage: &dyn Storage,
-    table: &Table,
-    kind: &str,
-    files: impl IntoIterator<Item = (&'a str, u64)>,
-) -> Result<()> {
-    let stored = HashMap::from_iter(storage.list(&url_of(&folder(table, kind))?)?);
-    files.into_iter().try_for_each(|(path, bytes)| match stored.get(name_of(path)) {
-        None => Err(SqlState::MISSING.error(format!("\"{path}\" does not exist"))),
-        Some(&size) if size != bytes => Err(damaged(path, "it has another size than was written")),
-        Some(_) => Ok(()),
-    })
+/// Fails unless these files exist, given by their paths and sizes. It asks for each, as their folder may have any number of others.
+pub fn check_stored<'a>(warehouse: &dyn Warehouse, files: impl IntoIterator<Item = (&'a str, u64)>) -> Result<()> {
+    let (paths, written): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+    let stored = warehouse.sizes(&paths.iter().map(|path| url_of(path)).collect::<Result<Vec<_>>>()?)?;
+    match (0..paths.len()).find(|&place| stored[place] != written[place]) {
+        Some(place) => Err(damaged(paths[place], "it has another size than was written")),
+        None => Ok(()),
+    }
 }
 
 /// It isn't negative.
