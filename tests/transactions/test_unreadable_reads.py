@@ -6,8 +6,8 @@ import psycopg
 import pytest
 
 from harness import in_background, until
-from harness.pipelines import pipeline
 from harness.kafka import Topic
+from harness.pipelines import pipeline
 
 REACH = """WITH RECURSIVE walk AS (
     SELECT * FROM edges UNION SELECT walk.src, edges.dst FROM walk JOIN edges ON edges.src = walk.dst
