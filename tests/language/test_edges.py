@@ -220,3 +220,7 @@ def test_a_users_function_comes_before_a_built_in_one_that_fits_worse(oracle, si
     statement = oracle.cluster.value("SHOW CREATE VIEW earlier")
     assert oracle.cluster.sql("SELECT * FROM earlier") == before
     assert oracle.cluster.sql("DROP VIEW earlier", statement, "SELECT * FROM earlier") == before
+
+
+def test_a_frame_may_have_a_parameter_for_its_offset(oracle):
+    oracle.same("SELECT sum(n) OVER (ORDER BY n ROWS %s PRECEDING) FROM generate_series(1, 4) n", [2])

@@ -139,6 +139,7 @@ ABOVE_A_JOIN = [
     "SELECT id FROM (SELECT * FROM loads WHERE id IN (SELECT load FROM bids)) s WHERE {}",
     "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id) s WHERE {}",
     "SELECT id FROM loads JOIN bids ON load = id WHERE {}",
+    "SELECT load FROM bids WHERE EXISTS (SELECT FROM loads WHERE id = load AND ({}))",
     "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id WHERE at > now() - interval '99 years') s WHERE {}",
     "SELECT id FROM (SELECT * FROM loads JOIN bids ON load = id WHERE at > now()) s WHERE {}",
     "SELECT id FROM (SELECT DISTINCT * FROM loads JOIN bids ON load = id) s WHERE {}",

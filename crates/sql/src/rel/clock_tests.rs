@@ -145,7 +145,7 @@ impl Rel {
     }
 
     /// The column that this adds to its left input, if it is a join with the clock.
-    fn clock_column(&self) -> Option<Var> {
+    pub(super) fn clock_column(&self) -> Option<Var> {
         #[recursive]
         fn is_clock(rel: &Rel) -> bool {
             match rel {

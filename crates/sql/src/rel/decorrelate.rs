@@ -62,8 +62,16 @@ impl Domain<'_> {
     /// A column of the domain, if `rel` is a filter that matches its rows with the domain's. Its other tests may fail
     /// only for the rows that do match.
     fn read_by_tests(&self, rel: &Rel) -> Option<Var> {
-        let Rel::Filter(_, tests) = rel else { return None };
-        self.columns.iter().copied().find(|var| tests.iter().any(|test| test.columns().contains(&var.id)))
+        match rel {
+            Rel::Filter(input, tests) => {
+                let is_read = |var: &Var| tests.iter().any(|test| test.columns().contains(&var.id));
+                // In a view, a join with the clock parts the tests of one `WHERE`.
+                let of_plain_tests = || input.clock_column().and_then(|_| self.read_by_tests(input));
+                self.columns.iter().copied().find(is_read).or_else(of_plain_tests)
+            }
+            Rel::Join { left, .. } if rel.clock_column().is_some() => self.read_by_tests(left),
+            _ => None,
+        }
     }
 
     /// Gives new ids to the domain's columns in `rel`. Returns the tests that they equal the old.

@@ -254,6 +254,7 @@ impl Binder<'_> {
         let mut distance = |expr: &Expr| {
             let value = self.expr(expr)?;
             match self.count_of(value, Type::BigInt, "a frame")? {
+                None if self.describing => Ok(0),
                 None => Err(SqlState::new("22004").error("frame offset must not be null")),
                 Some(..0) => Err(INVALID_FRAME_SIZE.error("frame offset must not be negative")),
                 Some(distance) => Ok(distance.min(i32::MAX.into())),
