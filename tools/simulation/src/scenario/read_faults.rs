@@ -47,7 +47,7 @@ impl Scenario {
         let mut extents = Vec::new();
         while extents.is_empty() && clock::now() < end {
             self.begin(Task::Produce(dice::within(0..PRODUCERS.len())));
-            self.work_for(dice::millis(300..1_500), |_| {});
+            self.build_views_for(dice::millis(300..1_500));
             extents = world.audit().extents_of(kind);
         }
         if extents.is_empty() {
