@@ -653,6 +653,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 The [known issues](../../docs/known-issues.md) say what to do about each.
 
+- [An older Flight stream outlasted a newer one](older-stream-outlasted-a-cut.md)
 - [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
 - [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)
 - [One role's `view_cpu_limit` blocks all large writes to a shared table](owners-limit-blocks-writers.md)
