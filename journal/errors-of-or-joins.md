@@ -16,7 +16,7 @@ The first four were weighed by reading.
 **Guards stay cheap.** Rows that fail but are guarded may be most of a table. So the tests of their own row that come first decide who is a suspect, those of the other row filter the other input,
 and earlier equalities are keys of the check. A tester, a model, found two more costs. With 3.5M rows guarded by `a.kind = b.kind`, the view stored 253 MB where it had 0.6; so suspects without a partner are now dropped
 by their distinct keys. A million such rows then took 0.41 s of processor time in a debug build, where the release took 0.16, and stored the same 56 kB.
-And 30,000 rows guarded by `p.day >= a.since` were paired with 30,000 others; so a suspect is first compared with the other input's extreme. Any other guard of both rows, such as `<>`, still
+And 30,000 rows guarded by `p.day >= a.since` were paired with 30,000 others; so a suspect is first compared with the other input's extreme. Any other guard of both rows, such as a band, still
 pairs each suspect with all rows.
 
 **What the read gives up.** A view can't find the pairs on which `a.n / b.n` fails without forming all, nor afford to pair each NULL key with all rows. So in both, such an expression
