@@ -23,7 +23,4 @@ Only the chosen options were built, so the others' costs are reasoned. All was t
 - A snapshot that is put back gets a new sequence number and time, as a catalog takes no old ones.
 - Without the changes, the old rows' hashes go into the ledger, at up to 96 bytes each in an eighth of `--memory`. A larger table takes one pass for each slice. Sorted hashes would take a sixth of that.
 - A flipped bit in a file that the sink never reads again stays there, for readers to find.
-
-## Left open
-
-A tester, a model, read that another program's expiry of the sink's last snapshot makes the next commit an `overwrite`, which incremental readers miss. Nobody has run that case.
+- A tester, a model, read that another program's expiry of the sink's last snapshot makes the next commit an `overwrite`, which incremental readers miss. Nobody has run that case.
