@@ -32,6 +32,9 @@ A worker can't: its runs and its manifest have the names in them, and are upload
 - **Packing the flush again** needs its runs to be rewritten in the caches too.
 - **A new generation** gives new names with no new mechanism. We chose it. It costs the statements in flight, so it takes three twins to prove the case: with one, a store that loses 30% of its requests would give about one upload in forty for stuck.
 
+A tester, which was a model, broke the first version of the twins in three ways. They were zeros, and so overtook sound uploads on a path that compresses; they are now noise.
+Six seconds of `SlowDown` for one key cost a recovery; such an answer now has 20 s. And a twin could take the last room of a full bucket; it is now deleted at once.
+
 ## Another worker (`control/leader/deadlines`)
 
 The first blockage costs a generation, and the second the worker. A generation's first commit stores only manifests, so a blockage is forgiven only by a commit with half as many bytes of rows.

@@ -8,6 +8,6 @@
 - **Also checked.** The leader's catalog, its copy of the log and its lookups could hang on one name in the same way. So could a worker's probes, which had one name for life, and would have kept a sound worker out.
   A merge, a backfill or a load whose upload was stuck never ended; the generation now does, with a commit.
   A generation's last commit, as before a handover, was not judged at all. Witnesses that had failed were never asked again for the same upload.
-- **Cost.** A stuck name costs a recovery. More than a third of the workers can be out, if each has stopped commits. An upload that is over a second late is sent again under another name, up to three times, and those objects stay until the collector's next listing.
+- **Cost.** A stuck name costs a recovery. More than a third of the workers can be out, if each has stopped commits. An upload that is over a second late is sent again under another name, up to three times.
   An epoch in which one worker computes for 30 s while the others wait is given up once. The store can have several copies of one entry of the log, and catalogs under eight writers' numbers.
-- **Tests.** `crates/node/tests/cluster/deadlines.rs`, and the last two in `tests/faults/test_bucket_deadlines.py`.
+- **Tests.** `crates/node/tests/cluster/deadlines.rs`, and all but the first two in `tests/faults/test_bucket_deadlines.py`.

@@ -3,12 +3,14 @@
 import functools
 import threading
 import time
+import zlib
 
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, RESUME_S, Stream, in_background, patiently, seconds_until, until
+from harness import PATIENCE_S, RESUME_S, Cluster, Stream, in_background, patiently, seconds_until, until
 from harness.bucket import Bucket
+from harness.fake_s3 import FakeS3, error
 from harness.relay import Relay
 
 #: The most that fits in one packet.
@@ -98,3 +100,61 @@ def test_a_worker_that_is_told_to_slow_down_for_all_but_its_probes_is_left_out(s
     relay.drops = throttle
     assert seconds_until(lambda: cluster.sql(upsert(100)), PATIENCE_S) is not None, cluster.states()
     assert cluster.logged("worker-1 is left out")
+
+
+# What only looks stuck
+
+
+def generations(cluster):
+    return len(cluster.logged("starts from epoch"))
+
+
+def test_a_write_gets_through_a_narrow_path_that_compresses():
+    """As a VPN or a file system may. A twin of zeros would overtake any real upload there."""
+    with FakeS3() as s3, Cluster(**s3.flags(), workers=1, barrier_interval="250ms") as cluster:
+        cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+        real, before = s3.answer, generations(cluster)
+
+        def answer(method, target, headers, body):
+            time.sleep(len(zlib.compress(body, 1)) / 120_000)
+            return real(method, target, headers, body)
+
+        s3.answer = answer
+        cluster.sql(upsert(20_000))
+        assert generations(cluster) == before
+
+
+@pytest.mark.parametrize("refusal", [(503, "SlowDown"), (500, "InternalError")], ids=["503", "500"])
+def test_some_seconds_of_throttling_for_one_key_fail_no_write(refusal):
+    with FakeS3() as s3, Cluster(**s3.flags(), workers=1, barrier_interval="250ms") as cluster:
+        cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+        real, before, refused_until = s3.answer, generations(cluster), {}
+
+        def answer(method, target, *rest):
+            is_workers = method == "PUT" and "/objects/" in target and CATALOGS not in target and PROBES not in target
+            is_chosen = is_workers and (not refused_until or target in refused_until)
+            if is_chosen and time.monotonic() < refused_until.setdefault(target, time.monotonic() + 6):
+                return error(*refusal)
+            return real(method, target, *rest)
+
+        s3.answer = answer
+        cluster.sql(upsert(3000))
+        assert generations(cluster) == before
+
+
+def test_a_twin_leaves_the_room_of_a_full_bucket_to_the_upload():
+    """The bucket has room for one large object, from when the first twin asks for it."""
+    with FakeS3() as s3, Cluster(**s3.flags(), workers=1, barrier_interval="250ms") as cluster:
+        cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+        real, has_room, large_bytes = s3.answer, threading.Event(), 500_000
+
+        def answer(method, target, headers, body):
+            if method == "PUT" and len(body) > large_bytes:
+                if PROBES in target:
+                    has_room.set()
+                if not has_room.is_set() or any(len(data) > large_bytes for data, _ in list(s3.objects.values())):
+                    return error(403, "QuotaExceeded")
+            return real(method, target, headers, body)
+
+        s3.answer = answer
+        assert seconds_until(lambda: cluster.sql(upsert(15_000)), PATIENCE_S) is not None

@@ -147,9 +147,11 @@ impl Leader {
         let Some(live) = self.live().filter(|live| live.goes_on() || live.is_overdue(now)) else { return };
         let (can_end, goes_on) = (live.can_end_unnoticed(), live.goes_on());
         let have_commits_stopped = live.is_overdue(now) && self.stall.length(now) >= PROMISED_STALENESS;
-        let Some(Finding { worker, why, is_certain, blocks }) = self.find_slow(now) else { return };
+        let late = late_members(live.awaited(), now);
+        let Some(Finding { worker, mut why, is_certain, blocks }) = self.find_slow(now) else { return };
         let name = self.roster.nodes[&worker].introduction.name.clone();
-        let objection = if blocks && have_commits_stopped {
+        let objection = if blocks && have_commits_stopped && late.contains(&worker) {
+            why += "; commits have stopped, and wait for it";
             None
         } else if !goes_on {
             return;

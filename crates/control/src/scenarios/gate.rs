@@ -134,6 +134,24 @@ fn a_slow_worker_stays_until_a_busy_cluster_has_recovered_from_its_last_failover
 }
 
 #[test]
+fn a_worker_with_a_narrow_link_stays_after_a_failover_until_it_has_stopped_commits() {
+    let losses: [fn(&mut Story) -> &mut Story; 2] =
+        [|story| story.lose("f"), |story| story.report("a", Progress::Unreachable("f".into()))];
+    for loss in losses {
+        let mut story = of_six(0);
+        loss(story.live(5, false, |_| 800)).live(2, true, |_| 800);
+        story.hang().transfer(&[("a", "c", 800, 2_000), ("a", "b", 800, 10)]);
+        let mut last_row = String::new();
+        while !story.left_out.contains("c") {
+            last_row = story.row("c");
+            assert!(story.wait(100).now < Duration::from_secs(30));
+        }
+        assert!(last_row.ends_with("the others aren't ready to take over"), "{last_row}");
+        assert!(story.row("c").ends_with("commits have stopped, and wait for it"));
+    }
+}
+
+#[test]
 fn a_slow_worker_stays_while_its_second_homes_are_cold_and_the_operator_is_told_once() {
     let lag_beside = |cold, commits| {
         let mut story = of_six(0);

@@ -1,6 +1,6 @@
 //! How long an epoch has waited for [first reads](seamline_store::Store::first_read_time) of partitions that have moved, on any worker.
 //!
-//! > Moving a partition changes no quota, and stops no view.
+//! > Moving a partition changes no quota, and stops no view but one that scans it.
 //!
 //! All workers wait for the coldest, so each frame carries its sender's time. The [budget](super::budget)'s clock stands still for the
 //! longest, and the [quotas](super::quota) learn nothing from an epoch of which that is a real part.

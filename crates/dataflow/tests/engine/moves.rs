@@ -1,11 +1,11 @@
-//! Moving a partition changes no quota, and stops no view.
+//! Moving a partition changes no quota, and stops no view but one that scans it.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
+use seamline_core::{Overrun, RelationId};
 
 use crate::cluster::{Cluster, for_seeds};
 
@@ -32,14 +32,13 @@ async fn moved(seed: u64) -> (Cluster, [RelationId; 2]) {
 }
 
 #[test]
-fn a_view_is_not_stopped_for_its_first_scan_of_partitions_that_have_moved() {
+fn a_rescan_of_partitions_that_no_cache_has_trails_and_holds_up_no_epoch() {
     for_seeds(6, |seed| async move {
         let (mut cluster, [_, small]) = moved(seed).await;
         cluster.slow_reads(LATENCY);
         write(&mut cluster, small, 0..10, |_| 1);
         cluster.epoch().await;
-        assert_eq!(cluster.trailing, [].into());
-        cluster.commit().await;
+        assert_eq!(Vec::from_iter(cluster.trailing.values()), [&Overrun::Waits]);
     });
 }
 

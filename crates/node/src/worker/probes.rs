@@ -17,6 +17,11 @@ use crate::network::{Sender, unavailable};
 const SLEEPS: u32 = 10;
 const SLEEP: Duration = Duration::from_millis(10);
 
+/// For how long the store may put one upload off while it takes others. Where no other worker could take over, that is as long as
+/// internal errors must last to count as damage.
+const MAX_DEFERRAL: Duration = Duration::from_secs(20);
+const MAX_LONE_DEFERRAL: Duration = Duration::from_secs(600);
+
 impl Shared {
     /// Tells the leader all that has lately been amiss.
     pub(super) fn report_symptoms(&self, leader: &Sender) {
@@ -43,12 +48,20 @@ impl Shared {
             leader.post(&ToLeader::Spilled);
         }
         if let Ok(assignment) = self.assignment() {
-            let of_upload = store.bucket().stuck_upload().map(|StuckUpload { since, row_bytes, kinds, why }| {
-                Blockage { age: since.elapsed(), row_bytes, kinds, is_computing: false, why }
-            });
+            let max_deferral = if assignment.terms.workers.len() > 1 { MAX_DEFERRAL } else { MAX_LONE_DEFERRAL };
+            let is_due = |upload: &StuckUpload| !upload.is_deferred || upload.since.elapsed() >= max_deferral;
+            let of_upload = store.bucket().stuck_upload().filter(is_due).map(
+                |StuckUpload { since, row_bytes, kinds, why, .. }| Blockage {
+                    age: since.elapsed(),
+                    row_bytes,
+                    kinds,
+                    is_computing: false,
+                    why,
+                },
+            );
             let blockage = assignment.watchdog.read(&self.host, self.environment.process_time).or(of_upload);
             blockage.into_iter().for_each(|blockage| assignment.leader.report(Progress::Blocked(blockage)));
-            if let Some(StuckUpload { why, .. }) = store.bucket().in_background().stuck_upload() {
+            if let Some(StuckUpload { why, .. }) = store.bucket().in_background().stuck_upload().filter(is_due) {
                 assignment.leader.report(Progress::NeedsNewNames(why));
             }
         }

@@ -67,6 +67,7 @@ thread_local! {
     static LONG_POLL: Cell<(Duration, bool)> = const { Cell::new((Duration::ZERO, false)) };
     /// The nodes that have read workers' objects.
     static READERS: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
+    static DO_READS_HANG: Cell<bool> = const { Cell::new(false) };
     static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -101,6 +102,7 @@ impl ObjectStore for Gateway {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if !options.head && path.as_ref().starts_with("objects/") {
             READERS.with_borrow_mut(|readers| readers.insert(self.0));
+            sleep(if DO_READS_HANG.get() { EVER } else { Duration::ZERO }).await;
         }
         sleep(LATENCY).await;
         self.1.get_opts(path, options).await
@@ -138,6 +140,7 @@ fn process_time_of_c() -> Duration {
 struct Writing {
     rig: Rig,
     client: Worker,
+    last: Worker,
     writes: i64,
 }
 
@@ -171,10 +174,10 @@ impl Writing {
                 _ => rig.through(bucket_of(name)).worker(name),
             };
             let workers = Vec::from_iter(workers.iter().map(start));
-            (workers[0].clone(), ())
+            (workers[0].clone(), workers[workers.len() - 1].clone())
         };
-        let (rig, client, ()) = Rig::start_on(bucket_of("leader"), None, vec![0], start_nodes).await;
-        let mut this = Self { rig, client, writes: 0 };
+        let (rig, client, last) = Rig::start_on(bucket_of("leader"), None, vec![0], start_nodes).await;
+        let mut this = Self { rig, client, last, writes: 0 };
         this.write_for(Duration::from_secs(3), workers).await;
         this
     }
@@ -368,5 +371,19 @@ async fn second_homes_go_on_fetching_through_a_new_generation() {
         READERS.take();
         cluster.write_for(LATENCY, &WORKERS).await;
         assert!(READERS.take().is_superset(&["a", "b", "c"].into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_whose_successors_never_get_warm_moves_its_partitions_before_its_worker_leaves() {
+    let workers = ["a", "b", "d"];
+    let mut cluster = Writing::start(&workers).await;
+    DO_READS_HANG.set(true);
+    cluster.write_for(LATENCY, &workers).await;
+    let (generation, draining) = (cluster.commit().await.generation, cluster.last.clone());
+    tokio::spawn(async move { draining.drain().await });
+    for (seconds, has_moved) in [(12, false), (3, true)] {
+        sleep(Duration::from_secs(seconds)).await;
+        assert_eq!(cluster.rig.log.latest().await.unwrap().unwrap().generation > generation, has_moved);
     }
 }

@@ -159,16 +159,9 @@ impl Running {
 #[tokio::test(start_paused = true)]
 async fn behind_a_slow_bucket_commits_overlap_and_come_no_more_often_than_behind_a_quick_one() {
     let cluster = Setting { workers: 4, put: 400, delay: 2, has_hot_key: false }.start().await.loaded(20).await;
-    // The peak of one span depends on which requests draw the longest delays, so any further read would shift it.
-    let mut peaks = Vec::new();
-    for _ in 0..8 {
-        let seen = cluster.watch(20).await;
-        assert!(seen.peak < PROMISE && seen.puts_per_second < 20.0, "{seen:?}");
-        peaks.push(seen.peak);
-    }
+    let seen = cluster.watch(20).await;
     // A commit takes 1.5 s, so with one at a time staleness would peak at over twice that.
-    println!("{peaks:?}");
-    assert!(peaks.iter().sum::<Duration>() / 8 < Duration::from_millis(3300), "{peaks:?}");
+    assert!(seen.peak < Duration::from_millis(3300) && seen.puts_per_second < 20.0, "{seen:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -14,6 +13,7 @@ use tokio::time::Instant;
 
 use super::failure::Failure;
 use super::hedge::SMALL_BYTES;
+use super::samples::noise;
 use super::{Bucket, OBJECTS, PROBE, unavailable};
 use crate::watch::{OVERDUE, Symptom, any_attempt};
 
@@ -79,7 +79,7 @@ impl Bucket {
     /// Fails unless it can store an object of so many `bytes`, and read it back, each within `timeout`. The names of this `node`'s
     /// attempts take turns, so one that the store doesn't take fails no worker.
     pub async fn round_trip(&self, node: Incarnation, bytes: usize, timeout: Duration) -> Result<()> {
-        let (contents, stored) = (&Bytes::from(vec![0; bytes]), &OnceLock::new());
+        let (contents, stored) = (&noise(bytes as u64), &OnceLock::new());
         let put = |attempt| async move {
             // An object never changes, so each size has names of its own.
             let turn = self.probe_count.fetch_add(1, Ordering::Relaxed) % u64::from(ObjectName::ALTERNATIVES);

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use object_store::ObjectStoreExt;
@@ -21,6 +22,18 @@ use super::hedge::{Direction, MAX_SILENCE, SMALL_BYTES, until_older};
 const LARGE_SAMPLE_BYTES: u64 = 256 << 10;
 /// How many times as long as a sample would have an upload may take.
 const MARGIN: u64 = 2;
+
+/// So many `bytes` that don't compress, as a path or a file system would carry zeros faster than rows. They are always the same.
+pub(super) fn noise(bytes: u64) -> Bytes {
+    let (mut all, mut word) = (vec![0; bytes as usize], 0x9e37_79b9_7f4a_7c15_u64);
+    for chunk in all.as_chunks_mut::<8>().0 {
+        word ^= word << 13;
+        word ^= word >> 7;
+        word ^= word << 17;
+        *chunk = word.to_le_bytes();
+    }
+    all.into()
+}
 
 impl Bucket {
     /// Returns once an upload of so many `bytes`, which began at `since`, counts as lost. While the link has room, that is after
@@ -60,7 +73,10 @@ impl Bucket {
     fn sample(&self, bytes: u64) -> BoxFuture<'_, Duration> {
         let put = move || async move {
             let began = Instant::now();
-            let _ = self.client_for(1).put(&self.probe_path(), vec![0; bytes as usize].into()).await;
+            let _ = self.client_for(1).put(&self.probe_path(), noise(bytes).into()).await;
+            if bytes <= SMALL_BYTES {
+                self.traffic[Direction::Upload as usize].measure(bytes, began.elapsed(), false);
+            }
             began.elapsed()
         };
         async move {

@@ -17,7 +17,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::{OptionFuture, join};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -27,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::attempts::Attempts;
 use super::hedge::{Direction, Priority};
+use super::samples::noise;
 use super::{Bucket, METADATA_REPLICAS, OBJECTS};
 use crate::retry;
 use crate::watch::OVERDUE;
@@ -45,6 +45,8 @@ pub struct StuckUpload {
     pub row_bytes: u64,
     /// A bit for each kind of upload that commits are waiting for: of rows, of a vital object, and of a metadata replica.
     pub kinds: u8,
+    /// Whether the store answers that it is busy or has failed inside, which it means to pass.
+    pub is_deferred: bool,
     /// What has happened, for operators.
     pub why: String,
 }
@@ -64,7 +66,7 @@ enum Finding {
     None,
     /// The last twin has been stored.
     Overtaken,
-    Stuck(StuckUpload),
+    Stuck(Path, StuckUpload),
 }
 
 impl Comparison {
@@ -86,7 +88,9 @@ impl Drop for Withdrawal<'_> {
 impl Bucket {
     /// The upload of its priority that is stuck, if one is.
     pub fn stuck_upload(&self) -> Option<StuckUpload> {
-        if let Finding::Stuck(upload) = &*self.comparison().finding.lock() { Some(upload.clone()) } else { None }
+        let Finding::Stuck(path, upload) = &*self.comparison().finding.lock() else { return None };
+        let is_deferred = self.throttles.0[Direction::Upload as usize].has_deferred(path.as_ref());
+        Some(StuckUpload { is_deferred, ..upload.clone() })
     }
 
     pub(super) fn comparison(&self) -> &Comparison {
@@ -121,7 +125,11 @@ impl Bucket {
                 ObjectName::of_probe(u64::from(crc32fast::hash(path.as_ref().as_bytes())) << 32 | u64::from(number));
             async move {
                 let (began, path) = (Instant::now(), Path::from_iter([OBJECTS, &name.to_string()]));
-                self.while_mounted(client.put(&path, vec![0; len as usize].into())).map_ok(|_| began.elapsed()).await
+                self.while_mounted(client.put(&path, noise(len).into())).await?;
+                let took = began.elapsed();
+                // In a store that is nearly full, it may have taken the very room that the upload needs.
+                let _ = timeout(OVERDUE, self.delete_file(OBJECTS, &name.to_string())).await;
+                Ok::<_, object_store::Error>(took)
             }
         };
         let (mut twins, mut repeats) = (Attempts::keeping(1), Attempts::keeping(ROUNDS));
@@ -157,7 +165,8 @@ impl Bucket {
         let why = format!("the store takes other objects from it, but for {path} it {fate}");
         let kinds =
             self.comparison().kinds.iter().fold(0, |bits, kind| bits << 1 | u8::from(Arc::strong_count(kind) > 1));
-        *finding.lock() = Finding::Stuck(StuckUpload { since, row_bytes, kinds, why });
+        *finding.lock() =
+            Finding::Stuck(path.clone(), StuckUpload { since, row_bytes, kinds, is_deferred: false, why });
         while repeats.next().await.is_err() {}
     }
 

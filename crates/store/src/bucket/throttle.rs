@@ -4,6 +4,7 @@
 //! the starts of requests, which each refusal doubles and each other answer shortens by a sixteenth. That settles where about one
 //! request in twelve is refused. S3 limits reads and writes apart, and so does this. While there is a gap, nothing is hedged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,9 +26,15 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 /// The time after the last refusal at which the gap ends, however few requests there have been.
 const LASTS: Duration = Duration::from_secs(1);
 
+/// For how long a path counts as deferred. The pauses between the attempts at one upload are shorter.
+const DEFERRED_FOR: Duration = Duration::from_secs(3);
+
 /// The pace of the requests that go one way.
 #[derive(Debug, Default)]
-pub(super) struct Throttle(Mutex<Option<Pace>>);
+pub(super) struct Throttle(Mutex<Option<Pace>>, Mutex<Deferred>);
+
+/// The paths whose requests the store has lately throttled or failed inside, and when it last did.
+type Deferred = BTreeMap<String, Instant>;
 
 #[derive(Debug)]
 struct Pace {
@@ -41,6 +48,17 @@ impl Throttle {
     /// Whether requests are being held back.
     pub fn is_on(&self) -> bool {
         self.0.lock().as_ref().is_some_and(Pace::is_on)
+    }
+
+    /// Whether the store has lately put off a request whose path ends with this one.
+    pub fn has_deferred(&self, path: &str) -> bool {
+        self.1.lock().iter().any(|(deferred, at)| deferred.ends_with(path) && at.elapsed() < DEFERRED_FOR)
+    }
+
+    fn note_deferral(&self, path: String) {
+        let mut deferred = self.1.lock();
+        deferred.retain(|_, at| at.elapsed() < DEFERRED_FOR);
+        deferred.insert(path, Instant::now());
     }
 
     /// Waits until a request may start. No turn is reserved, so one that is dropped or not polled holds up no other.
@@ -112,7 +130,11 @@ impl HttpService for Throttled {
         let path = request.uri().path().to_owned();
         throttle.admit().await;
         let response = self.client.execute(request).await?;
-        throttle.note(&path, Failure::of_answer(response.status().as_u16(), None) == Failure::Throttled);
+        let failure = Failure::of_answer(response.status().as_u16(), None);
+        throttle.note(&path, failure == Failure::Throttled);
+        if matches!(failure, Failure::Throttled | Failure::Internal) {
+            throttle.note_deferral(path);
+        }
         Ok(response)
     }
 }

@@ -1,10 +1,9 @@
-//! Knows a process's *first reads*: those by which its epochs first get a part of an object that another process has written.
+//! Knows a process's *first reads*: those by which its epochs' lookups first get a part of an object that another process has written.
 //!
 //! They are the price of a move or a restart, and say nothing of what views and rows will cost. Each part has only one, so work that
-//! reads the same parts again and again pays for that.
+//! reads the same parts again and again pays for that. So does a view's scan, as one change can set off a scan of any length.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use seamline_core::{Extent, Generation, ObjectName, WorkerIndex};
@@ -20,15 +19,12 @@ pub(super) struct Inherited {
     memberships: Mutex<BTreeMap<Generation, WorkerIndex>>,
     /// For each inherited object, a bit for each part that has been read.
     read: Mutex<BTreeMap<ObjectName, Vec<u64>>>,
-    /// The bytes of inherited objects that epochs have asked the bucket for in the present generation.
-    fetched_bytes: AtomicU64,
     pub first_reads: Timing,
 }
 
 impl Inherited {
     pub fn note_membership(&self, generation: Generation, worker: WorkerIndex) {
         self.memberships.lock().insert(generation, worker);
-        self.fetched_bytes.store(0, Relaxed);
     }
 
     /// Whether another process has written this object, before the present generation.
@@ -49,11 +45,6 @@ impl Inherited {
             words[word] |= bit;
         }
         is_first
-    }
-
-    /// Notes a fetch of a `segment`, and returns whether it is a first read. Beyond the cache's `capacity_bytes`, none is.
-    pub fn note_fetch(&self, segment: Extent, capacity_bytes: u64) -> bool {
-        self.has(segment.object) && self.fetched_bytes.fetch_add(segment.len, Relaxed) + segment.len <= capacity_bytes
     }
 
     /// Forgets the objects that are no longer `needed`.

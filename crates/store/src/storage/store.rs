@@ -399,7 +399,8 @@ impl Store {
 
     /// Reads some parts together: from the disk cache, or else with their segments from the bucket.
     async fn read(&self, addresses: &[Address]) -> Result<Vec<(Part, Origin)>> {
-        let is_first = self.heats && self.inherited.note_read(addresses.iter().map(|address| address.extent));
+        let is_lookup = self.heats && !self.is_scanning;
+        let is_first = is_lookup && self.inherited.note_read(addresses.iter().map(|address| address.extent));
         let (store, addresses) = (self.clone(), addresses.to_vec());
         let reading = async move {
             match store.read_in_turn(&addresses).await {
@@ -565,16 +566,9 @@ impl Store {
 
     /// See [`Fetcher::fetch`].
     fn fetch(&self, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<'_> {
-        // What a full cache lacks now, it will lack again.
-        let (is_full, capacity_bytes) = match self.disk.has_folder() {
-            true => (self.disk.is_full(), self.disk.capacity_bytes),
-            false => (self.memory.is_full(), self.memory.capacity_bytes()),
-        };
-        let is_first = self.heats && !is_full && self.inherited.note_fetch(segment.extent, capacity_bytes);
-        let (began, timed) = (Instant::now(), is_first.then(|| self.inherited.first_reads.begin()));
+        let began = Instant::now();
         self.lane.fetcher.fetch(segment, wanted).inspect_ok(move |_| {
-            drop(timed);
-            self.scan_waits.iter().filter(|_| self.is_scanning && !is_first).for_each(|waits| waits.add(began));
+            self.scan_waits.iter().filter(|_| self.is_scanning).for_each(|waits| waits.add(began));
             let mut reads = self.reads.lock();
             reads.bucket_reads += 1;
             reads.bucket_bytes += segment.extent.len;

@@ -72,6 +72,12 @@ impl Audit {
         assert!(!(is_named && self.is_log_behind()), "{by:?} deletes {object} under a log that is behind");
     }
 
+    /// A worker has deleted an object that it had stored only for comparison.
+    pub fn twin_deleted(&mut self, object: ObjectName) {
+        assert_eq!(object, ObjectName::of_probe(object.sequence), "only the leader deletes real objects");
+        self.objects.present.remove(&object);
+    }
+
     pub fn object_deleted(&mut self, object: ObjectName) {
         let in_force = self.objects.pins.values().filter(|pin| pin.lapses_at.is_none_or(|time| clock::now() < time));
         for pin in in_force {

@@ -50,7 +50,9 @@ impl Suspects {
             let why = &accused[name];
             let is_only_slow = ["it is slow", "far longer", "carries only"].iter().any(|words| why.contains(words));
             let has_blocked = clock::now() >= last_at + BLOCKAGE || why.contains("commit log");
-            assert!(has_blocked || is_one_zone && !is_only_slow, "over a third are out on suspicion: {:?}", self.out);
+            let is_excused =
+                if is_only_slow { has_blocked && why.ends_with("and wait for it") } else { is_one_zone || has_blocked };
+            assert!(is_excused, "over a third are out on suspicion: {:?}", self.out);
         }
     }
 }

@@ -165,6 +165,15 @@ impl ObjectStore for Objects {
         let (this, world) = (*self, self.0.world);
         let delete = move |paths: Vec<Path>| async move {
             let objects = Vec::from_iter(paths.iter().filter_map(name));
+            if let (&[twin], false) = (&objects[..], COORDINATORS.contains(&this.0.name)) {
+                let delete = move || {
+                    world.audit().twin_deleted(twin);
+                    Ok(Vec::from_iter(
+                        paths.into_iter().map(|path| at_once(world.objects.delete(&path)).map(|()| path)),
+                    ))
+                };
+                return this.request(delete).await.map(stream::iter);
+            }
             objects.iter().for_each(|&object| world.audit().deletion_begun(this.0.actor(), object));
             // S3 answers for each key, and may have failed at any of them.
             let is_flaky = paths.len() > 1 && world.ails(Service::Bucket, this.0.name, Ailment::Flaky);

@@ -116,7 +116,7 @@ impl Traffic {
 
     /// Learns from an attempt that has carried `bytes`. A large one shows that the link is at least that fast, and one on a new
     /// connection that the latency is no higher.
-    fn measure(&self, bytes: u64, took: Duration, is_new_connection: bool) {
+    pub(super) fn measure(&self, bytes: u64, took: Duration, is_new_connection: bool) {
         let mut latency = self.latency.lock();
         if bytes > SMALL_BYTES {
             for mut rate in self.classes.iter().map(|class| class.rate.lock()) {
