@@ -1,5 +1,7 @@
 """A column whose older rows may have false NULLs is withheld from reads and sinks, and only from those that use it."""
 
+import contextlib
+
 import pytest
 
 from harness import Upstream, patiently, refused, until
@@ -38,10 +40,15 @@ def test_an_upgrade_withholds_such_a_column(launch, mock):
         cluster.sql('SELECT "T" FROM t')
 
 
-def test_a_column_that_is_no_longer_ignored_is_withheld(launch, mock):
-    topic = Topic(cluster := launch(workers=1), mock)
+@pytest.mark.parametrize("release", [contextlib.nullcontext, release_of_format_33], ids=["this", "upgraded"])
+def test_a_column_that_is_no_longer_ignored_is_withheld(launch, mock, release):
+    with release():
+        topic = Topic(cluster := launch(workers=1), mock)
     topic.follow("id int PRIMARY KEY, a int, b int", ignored_columns="a, b")
     topic.send({"id": 1, "a": 5, "b": 6})
+    cluster.kill()
+    cluster.start()
+    patiently(cluster.sql, "FLUSH")
     assert cluster.sql("ALTER TABLE t SET (ignored_columns = 'b')", "SELECT b FROM t") == [(None,)]
     cluster.sql("ALTER TABLE t RESET (ignored_columns)")
     for column in "ab":

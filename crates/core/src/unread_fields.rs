@@ -62,6 +62,16 @@ impl UnreadFields {
         }
     }
 
+    /// Takes note that a row has been written while the column at this index was ignored, of so many `columns`.
+    pub fn note_ignored(&mut self, column: usize, columns: usize) {
+        self.insert(&ignored(column), column, columns);
+    }
+
+    /// Whether such a row may have been written.
+    pub fn has_ignored(&self, column: usize) -> bool {
+        self.first_column(&ignored(column)) != usize::MAX
+    }
+
     /// Has reads of the column at this index fail until the connector has looked for an earlier release's false values in it.
     pub fn withhold_until_checked(&mut self, column: usize) {
         self.0.insert(format!("{UNCHECKED}{column}"), column);
@@ -91,6 +101,11 @@ impl UnreadFields {
     pub fn extend(&mut self, other: &Self, columns: usize) -> bool {
         other.0.iter().filter(|&(field, &column)| self.insert(field, column, columns)).count() > 0
     }
+}
+
+/// The name that stands for the field of an ignored column.
+fn ignored(column: usize) -> String {
+    format!("ignored column {column}")
 }
 
 fn folded(field: &str) -> String {

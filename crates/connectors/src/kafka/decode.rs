@@ -225,7 +225,7 @@ impl Decoder {
         rejected.sort_by_key(|(origin, _)| origin.number);
         let found = take(&mut self.unread_fields).into_iter();
         let applied = found.filter(|(number, _)| rejected.binary_search_by_key(number, |it| it.0.number).is_err());
-        let unread_fields = self.interpreter.note_unread_fields(applied.map(|(_, fields)| fields));
+        let unread_fields = self.interpreter.note_unread_fields(applied.map(|(_, fields)| fields), !kept.is_empty());
         let mut rejects = Vec::from_iter(rejected.into_iter().map(|(origin, reason)| reject(&origin, reason)));
         let stamps = kept.iter().map(|&row| self.origins[row].stamp).collect();
         let expectations = take(&mut self.expectations).into_iter();

@@ -171,7 +171,9 @@ pub(super) fn alter_source(
             unread.insert(alias, table.columns.len(), table.columns.len());
         }
         for name in old.list("ignored_columns").filter(|&it| new.list("ignored_columns").all(|kept| kept != it)) {
-            table.position(name).into_iter().for_each(|column| unread.withhold(name, column));
+            if let Some(column) = table.position(name).filter(|&it| unread.has_ignored(it)) {
+                unread.withhold(name, column);
+            }
         }
         new.unread_fields = Some(unread);
     }

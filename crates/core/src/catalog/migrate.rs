@@ -28,6 +28,7 @@ const STEPS: &[Step] = &[
     (33, withhold_until_checked),
     (34, withhold_namesakes),
     (34, widen_stamps),
+    (34, note_ignored_columns),
 ];
 
 /// Gives a table of Debezium's events the encodings that were once assumed for values without a schema.
@@ -84,6 +85,15 @@ fn withhold_namesakes(table: &mut Relation) {
         }
     }
     table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
+}
+
+/// Takes a Kafka table's ignored columns to lack values, as earlier releases didn't note whether any row does.
+fn note_ignored_columns(table: &mut Relation) {
+    let names = table.source.iter().flat_map(|it| it.list("ignored_columns"));
+    let (ignored, columns) = (Vec::from_iter(names.filter_map(|it| table.position(it))), table.columns.len());
+    if let Some(unread) = table.source.as_mut().and_then(|it| it.unread_fields.as_mut()) {
+        ignored.into_iter().for_each(|column| unread.note_ignored(column, columns));
+    }
 }
 
 /// Has a Kafka table's messages checked for false values of Debezium's.

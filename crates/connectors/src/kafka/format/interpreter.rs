@@ -145,11 +145,17 @@ impl Interpreter {
         &self.events.history
     }
 
-    /// Takes note of the fields that a batch leaves unread. Returns them together, unless none is news.
-    pub fn note_unread_fields(&mut self, found: impl Iterator<Item = UnreadFields>) -> UnreadFields {
+    /// Takes note of the fields that a batch leaves unread, and of the ignored columns if it `has_rows`. Returns them together,
+    /// unless none is news.
+    pub fn note_unread_fields(&mut self, found: impl Iterator<Item = UnreadFields>, has_rows: bool) -> UnreadFields {
         let Reader { unread_fields: known, columns, .. } = &mut self.parser.reader;
         let mut all = UnreadFields::default();
         found.for_each(|fields| _ = all.extend(&fields, columns.all.len()));
+        for (column, it) in columns.all.iter().enumerate() {
+            if has_rows && it.declared.is_ignored && !it.name.is_empty() {
+                all.note_ignored(column, columns.all.len());
+            }
+        }
         if known.extend(&all, columns.all.len()) { all } else { UnreadFields::default() }
     }
 
