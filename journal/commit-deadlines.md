@@ -48,6 +48,8 @@ That left two such minutes in nineteen, both in their first ten seconds, when no
 
 An epoch that hangs is reported by its own worker (`node/worker/watchdog`), since to the leader all members look alike: each waits for the others.
 
+In seed 6500003 one of two workers had narrow links. It was left out, came back after 15 s, and stayed, as no quick link was left to compare with. For a minute after its eviction, a slow link of its own is now enough.
+
 ## What is still wrong
 
 - **Each stuck name costs 4 to 7 s and a recovery.** With one name in sixteen hanging, writes to four workers waited for up to 75 s, as only one generation in four got through. Among 120 workers, one name in a few hundred would do the same. Only an alias would help there.

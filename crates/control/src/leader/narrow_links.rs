@@ -117,6 +117,13 @@ impl NarrowLinks {
         links.retain(|from, _| kept.contains(from));
     }
 
+    /// Whether a link to or from this `process` has taken a [`SLOW_TRANSFER`], whichever end is to blame.
+    pub(crate) fn has_slow_link(&self, process: Incarnation) -> bool {
+        let is_slow = |link: &Link| link.total.time >= SLOW_TRANSFER;
+        self.sample.get(&process).is_some_and(|links| links.values().any(is_slow))
+            || self.sample.values().filter_map(|links| links.get(&process)).any(is_slow)
+    }
+
     /// Begins the count anew, as a commit has been proposed or a generation has started.
     pub(crate) fn clear(&mut self) {
         *self = Self::default();

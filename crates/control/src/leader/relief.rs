@@ -14,6 +14,9 @@ use super::{Leader, Phase};
 use crate::message::{Blockage, Probe};
 use crate::{Action, LinkId, PROMISED_STALENESS};
 
+/// For how long after its eviction a worker's slow link is taken for the same fault.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+
 /// A member that is the cause of long commits.
 struct Finding {
     worker: LinkId,
@@ -135,7 +138,13 @@ impl Leader {
             );
         }
         if blocker.is_none() && is_overdue {
-            blocker = self.narrow_links.find(&self.roster.processes(&live.links));
+            // One that is just back may have no quick link to be compared with. Its earlier conviction then decides.
+            let relapsed = || {
+                let (link, node) = self.roster.find(self.slowness.on_trial(now, RELAPSE_WITHIN)?)?;
+                let is_slow = self.narrow_links.has_slow_link(node.introduction.addresses.peer.incarnation);
+                (is_slow && live.links.contains(&link)).then(|| (link, "it is slow: its links still are".into()))
+            };
+            blocker = self.narrow_links.find(&self.roster.processes(&live.links)).or_else(relapsed);
         }
         let blocks = blocker.is_some();
         let (worker, why) = blocker.or_else(|| self.slowness.cause().filter(|(it, _)| live.links.contains(it)))?;

@@ -148,6 +148,11 @@ impl Slowness {
         self.on_trial.is_none() && self.evicted_at.is_some_and(|at| now < at + BETWEEN_EVICTIONS)
     }
 
+    /// The name of the worker that has last gone, if that was within this `span`.
+    pub(crate) fn on_trial(&self, now: Duration, span: Duration) -> Option<&str> {
+        self.on_trial.as_deref().filter(|_| self.evicted_at.is_some_and(|at| now < at + span))
+    }
+
     pub(crate) fn evict(&mut self, now: Duration, name: &str) {
         *self = Self { evicted_at: Some(now), on_trial: Some(name.to_owned()), ..Self::default() };
     }
