@@ -519,7 +519,6 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 - [Subtotals were wrong where two keys were one value in other words](keys-in-other-words.md)
 - [TRUNCATE of a small table with many views stopped all commits](truncate-under-many-views.md)
 - [Tables said `running` behind a replication stream that had fallen silent](silent-replication-stream.md)
-- [Tables that Debezium routes to one topic lost rows](routed-tables-shared-a-key.md)
 - [Temporary tables outlived a drain, and others saw their names](temporary-tables-outlived-a-drain.md)
 - [Text in `C` was taken for text that can be sorted, and the other way round](whose-c-a-text-is-in.md)
 - [Text of a followed database that isn't in UTF-8 was sorted otherwise than upstream](order-of-another-encoding.md)
@@ -653,6 +652,7 @@ afterwards, from the history, and says "Not recorded" where that doesn't tell.
 
 The [known issues](../../docs/known-issues.md) say what to do about each.
 
+- [Tables that Debezium routes to one topic lose rows](routed-tables-shared-a-key.md)
 - [An older Flight stream outlasted a newer one](older-stream-outlasted-a-cut.md)
 - [Nodes stay with one slow member of etcd](slow-member-of-etcd.md)
 - [Views that have had a subscriber take a worker past its memory](changelog-entries-outgrow-the-memory.md)

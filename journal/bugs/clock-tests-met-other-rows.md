@@ -9,5 +9,6 @@
 - **Not chosen.** Moving every test of the clock to where the read has it. A test of a group's key would then keep all rows in order of time, and not just the groups.
   So a view may still give an error on a row that a read drops by its time first, which SQL leaves open. It names the row, and `VERIFY` agrees.
 - **Also checked.** `OR`, `BETWEEN`, ages, `current_date` as a value, the condition of an outer join, and plain views. A tester, a model, found that the first fix left out subqueries with a test of the clock of their own, and `DISTINCT`; and that in a correlated subquery such a test failed the view on rows that match no outer row.
+- **Still open.** A further tester found that a nested test of the clock in the `ON` of a `LEFT JOIN` still hides the error.
 - **Cost.** Such a value is computed twice. An upgrade builds the views again that have a test which can fail above the clock; one whose query fails is then unreadable too.
 - **Tests.** `test_a_view_that_compares_with_now_fails_when_its_query_does`, `test_verify_has_the_clock_guard_only_what_it_guards_in_the_view`.

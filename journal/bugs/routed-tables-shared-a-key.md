@@ -1,12 +1,12 @@
-# Tables that Debezium routes to one topic lost rows
+# Tables that Debezium routes to one topic lose rows
 
-- **Showed as.** Two shards both had a row with id 1: the table had one, and no reject. A row that moved by an insertion and then a deletion was gone.
+- **Shows as.** Two shards both have a row with id 1: the table has one, and no reject. A row that moves by an insertion and then a deletion is gone.
 - **Found by.** A tester, a model, with real Debezium.
-- **Cause.** The field by which the router tells the keys apart was ignored, and nothing recorded which table a row was from.
-- **Fix.** A key's stamp names its upstream table (`connectors/kafka/routed.rs`). A row of another table leaves a reject, and a deletion from another table removes nothing.
-  The reject goes once the displaced row is deleted, so a move needs no operator.
-- **Not chosen.** Expecting a free key at each insertion needs no stored name, but a snapshot may rightly repeat a row. Rejecting the router's field would stop partitioned tables, whose keys are distinct.
-- **Also checked.** Snapshots, updates, flattened events, keys without the field, several partitions, and restarts. An update that omits a value could take it from the other table's row, so its reject stays.
-- **Cost.** Five bytes in each stamp, and in a routed topic a lookup for each key that is not cached. A routed table that is renamed upstream leaves rejects.
-- **Not covered.** A table with `key_partitioning = 'fixed'` has no stamps. A row from before the upgrade has no table until its next event, or a `REFRESH TABLE`.
-- **Tests.** `test_routed_topics.py`.
+- **Cause.** The field by which the router tells the keys apart is ignored, and nothing records which table a row is from.
+- **Open: a fix was undone.** In `66361256` a key's stamp named its upstream table. A row of another table left a reject, and a deletion from another table removed nothing. Its tester, a model, found four faults that were worse, as they met tables whose keys are distinct:
+  - A snapshot of a partitioned table has each row twice, as the parent's and as its partition's. That left a reject for each row.
+  - If the parent's came last, the partition's deletion removed the reject and left the row: a new wrong answer.
+  - A move left a reject for good if a restart came between its halves, or if Debezium repeated it: 12 keys of 300.
+  - A topic that is not routed got a reject for each updated row once its database was renamed.
+- **To try next.** Go only by the router's field, count two snapshot rows with one `lsn` and equal values as one, and store the displaced row's table.
+- **Tests.** `test_routed_topics.py`, expected to fail.

@@ -63,7 +63,10 @@ def test_no_value_of_a_column_that_was_widened_upstream_is_rounded(launch, mock,
 def test_nor_is_a_float_without_a_schema(launch, mock):
     topic = Topic(launch(workers=1), mock, format="debezium-json", **KEEPS_NULLS)
     topic.follow("id int PRIMARY KEY, v real")
-    events, floats = Debezium(schemas=False, v=TEXT), [0.1, 0.0, -1.17549435e-38, 3.4028235e38, 16777216.0]
+    events, floats = (
+        Debezium(schemas=False, v=TEXT),
+        [0.1, 0.0, -1.17549435e-38, 3.4028235e38, 7.4361942e25, 16777216.0],
+    )
     topic.send(*(events.insert(id=id, v=value) for id, value in enumerate(floats)))
     assert len(topic.rows()) == len(floats)
     topic.send(events.insert(id=9, v=16777217.0))
@@ -114,4 +117,14 @@ def test_a_deletion_with_a_made_up_key_is_rejected_by_a_table_that_may_lack_rows
     assert topic.rows() == [(1, "a")]
     topic.send(*events.at(30, 2).delete(id=0, s="a"))
     with refused("22000", "makes up a key"):
+        topic.rows()
+
+
+def test_a_lost_column_is_noticed_in_another_workers_partition(launch, mock):
+    """With two workers, the partitions 0 and 1 have different readers."""
+    topic = Topic(launch(workers=2), mock, format="debezium-json", key_partitioning="fixed")
+    topic.follow("id int PRIMARY KEY, s text")
+    topic.send(Debezium(s=TEXT).at(10).insert(id=1, s="x"))
+    topic.send(Debezium(renamed=TEXT).at(20, 5).insert(id=2, renamed="y"), partition=1)
+    with refused("22000", "field_aliases"):
         topic.rows()

@@ -166,6 +166,8 @@ class Mock(Broker):
         """Offers no version of `Fetch` or `Metadata` that has topics' ids, as before Kafka 2.8."""
         for request, last in {1: 11, 3: 9}.items():
             assert self._call("mock_set_apiversion", ctypes.c_int, self.cluster, request, 0, last) == 0
+        # The last one may have been offered later versions, for which the mock would now hang up.
+        self.producer = Producer(self.settings)
 
     def delete(self, topic):
         assert self._call("mock_topic_delete", ctypes.c_int, self.cluster, topic.encode()) == 0

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from harness import outcome, refused
+from harness import known_issue, outcome, refused, shows_bug
 
 
 @pytest.fixture
@@ -114,6 +114,7 @@ def test_geometry_at_the_edges_of_floats(oracle):
         "CREATE TABLE trucks (id int, lon float8, lat float8)", "INSERT INTO trucks VALUES (1, 2, 1), (2, 'NaN', 1)"
     )
     oracle.same_as_read_and_view(f"SELECT id FROM trucks WHERE {forms[0].format('lon', 'lat')}")
+    oracle.postgres.execute("DROP EXTENSION cube CASCADE")
 
 
 def test_a_titlecase_letter_is_neither_of_its_cases(oracle):
@@ -224,3 +225,14 @@ def test_a_users_function_comes_before_a_built_in_one_that_fits_worse(oracle, si
 
 def test_a_frame_may_have_a_parameter_for_its_offset(oracle):
     oracle.same("SELECT sum(n) OVER (ORDER BY n ROWS %s PRECEDING) FROM generate_series(1, 4) n", [2])
+
+
+@known_issue("the built-in one is called")
+@pytest.mark.parametrize("function, call", [("floor(x int)", "floor(i)"), ("concat(a text, b text)", "concat(v, 'x')")])
+def test_a_function_that_fits_better_is_called_or_the_call_is_refused(launch, function, call):
+    with launch(workers=1).connect() as connection:
+        connection.execute("CREATE TABLE t (i int, v varchar); INSERT INTO t VALUES (4, 'a')")
+        connection.execute(f"CREATE FUNCTION {function} RETURNS text LANGUAGE sql IMMUTABLE RETURN 'mine'")
+        result = outcome(connection, f"SELECT {call}::text FROM t")
+    with shows_bug():
+        assert result.sqlstate == "42725" or result.rows == [(b"mine",)]

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness import outcome, refused
+from harness import known_issue, outcome, refused, shows_bug
 
 POSTS = """CREATE TABLE tags (id int PRIMARY KEY, kind text); INSERT INTO tags VALUES (1, 'news'), (2, 'sport');
     CREATE TABLE posts (id int PRIMARY KEY, kind text, first int, second text, n int);
@@ -190,3 +190,19 @@ def test_the_clock_guards_an_outer_join_that_it_makes_an_inner_one(cluster):
     assert (
         cluster.sql(LOADS, f"CREATE MATERIALIZED VIEW v AS {query}", "SELECT * FROM v") == cluster.sql(query) == [(1,)]
     )
+
+
+@pytest.mark.parametrize("condition", ["", pytest.param("AND b.at > now()", marks=known_issue("it is tested late"))])
+def test_a_view_fails_with_its_query_above_an_outer_join_that_tests_the_clock(launch, condition):
+    cluster = launch(workers=1)
+    cluster.sql(
+        "CREATE TABLE a (id int, n int, at timestamptz); CREATE TABLE b (id int, at timestamptz)",
+        "INSERT INTO a VALUES (1, 1, '2000-01-01'); INSERT INTO b VALUES (1, '2090-01-01')",
+    )
+    unmatched = f"SELECT a.* FROM a LEFT JOIN b ON a.id = b.id {condition} WHERE b.id IS NULL AND a.at < now()"
+    query = f"SELECT id FROM ({unmatched}) s WHERE at > now() OR 10 / n > 1"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "UPDATE a SET n = 0")
+    with cluster.connect() as connection:
+        of_view, of_query = (outcome(connection, it).sqlstate for it in ("SELECT * FROM v", query))
+    with shows_bug():
+        assert of_view == of_query

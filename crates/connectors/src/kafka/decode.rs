@@ -52,8 +52,6 @@ pub struct Decoded {
     /// Whether its last row is a deletion that may be half of a change of key. The next batch with any row repeats that first.
     pub awaits_new_key: bool,
     pub repeats_deletion: bool,
-    /// Whether events of several upstream tables have been read.
-    pub has_several_tables: bool,
     pub schemas: Vec<UsedSchema>,
 }
 
@@ -145,10 +143,10 @@ impl Decoder {
         let Message { partition, offset, timestamp_ms, key, value, gap, .. } = message;
         let (before, mut findings) = (self.rows.len(), Findings::default());
         let effect = self.interpreter.interpret(&mut self.rows, &message, &mut findings);
-        let Findings { lsn, table, expectation, unread_fields, doubted, without_default } = findings;
+        let Findings { lsn, expectation, unread_fields, doubted, without_default } = findings;
         self.without_default.extend(without_default);
         self.doubted.extend((!doubted.is_empty()).then_some(((partition, offset), doubted)));
-        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap, table }, [key, value]);
+        let origin = self.origin(Stamp { place: (partition, offset), timestamp_ms, lsn, gap }, [key, value]);
         if effect.is_ok() && self.rows.len() > before {
             self.unread_fields.extend((!unread_fields.is_empty()).then_some((origin.number, unread_fields)));
             self.expectations.extend(expectation.map(|it| (self.rows.len() - 1, it)));
@@ -247,7 +245,6 @@ impl Decoder {
             without_default: take(&mut self.without_default),
             awaits_new_key,
             repeats_deletion,
-            has_several_tables: self.history().has_several_tables(),
             schemas: self.interpreter.take_used_schemas(),
         })
     }

@@ -33,7 +33,6 @@ mod registry;
 mod reject;
 mod rejects;
 mod reread;
-mod routed;
 mod row_key;
 mod session;
 mod settings;
@@ -48,7 +47,6 @@ mod tests;
 mod thread;
 mod tombstones;
 mod upgrade;
-mod upstream_table;
 
 pub use self::define::{CONNECTOR, alter, attach, define, refresh};
 pub use self::format::json;

@@ -56,7 +56,7 @@ pub enum Deleted {
 pub struct Replaced<'a> {
     table: &'a Relation,
     types: Vec<Type>,
-    pub replay: &'a Replay,
+    replay: &'a Replay,
     keys: &'a Rows,
     /// Whether each key has a row.
     rows: HashMap<RowKey, bool>,

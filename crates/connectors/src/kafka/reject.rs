@@ -19,7 +19,6 @@ use seamline_core::{RelationId, Result};
 use super::row_key::RowKey;
 use super::settings::{Settings, partition_of};
 use super::stamps::{Place, Stamp};
-use super::upstream_table::UpstreamTable;
 use super::{share, stop};
 use crate::job::Job;
 use crate::rows::shortened;
@@ -48,15 +47,14 @@ pub struct Reject {
     /// Until it is filed, those of its message's [`Stamp`].
     pub lsn: u64,
     pub gap: Option<u64>,
-    pub table: Option<UpstreamTable>,
     /// How many rows of its batch came before it.
     pub rows_before: usize,
 }
 
 impl Reject {
     /// One that lacks its message, so that no retry applies it and no later one clears it.
-    pub fn without_message(Stamp { place, timestamp_ms, lsn, gap, table }: Stamp, reason: String) -> Self {
-        Self { place, timestamp_ms, lsn, gap, table, reason, ..Self::default() }
+    pub fn without_message(Stamp { place, timestamp_ms, lsn, gap }: Stamp, reason: String) -> Self {
+        Self { place, timestamp_ms, lsn, gap, reason, ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -65,8 +63,8 @@ impl Reject {
 
     /// Its row key and its stamp, if the key is known.
     pub fn keyed_stamp(&self) -> Option<(&[u8], Stamp)> {
-        let &Self { place, timestamp_ms, lsn, gap, table, .. } = self;
-        Some((self.row_key.as_deref()?, Stamp { place, timestamp_ms, lsn, gap, table }))
+        let &Self { place, timestamp_ms, lsn, gap, .. } = self;
+        Some((self.row_key.as_deref()?, Stamp { place, timestamp_ms, lsn, gap }))
     }
 }
 

@@ -23,11 +23,9 @@ use super::decode::Decoded;
 use super::gaps::{BEHIND_GAP, KeysSinceGap};
 use super::omitted::{Deleted, Incomplete, Replaced};
 use super::reject::{Reject, RejectsTable};
-use super::routed::{Displaced, SHARED_KEY};
 use super::row_key::{RowKey, row_keys};
 use super::share;
 use super::stamps::{Arrival, Place, Stamp, Stamps};
-use super::upstream_table::UpstreamTable;
 use crate::job::Job;
 
 /// About what a reject takes in the index, besides its key.
@@ -54,7 +52,6 @@ pub struct Rejects<'a> {
     confirmed_time: SystemTime,
     /// If the table's partitions are merged.
     stamps: Option<Stamps>,
-    displaced: Displaced,
     since_gap: KeysSinceGap,
     /// What the last batch that [awaited a new key](Decoded::awaits_new_key) deleted.
     deleted: Deleted,
@@ -69,19 +66,12 @@ struct Changes<'a> {
     added: BTreeMap<Place, Reject>,
 }
 
-impl Changes<'_> {
-    fn remove(&mut self, places: impl IntoIterator<Item = Place>) {
-        self.removed.extend(places.into_iter().filter(|place| self.added.remove(place).is_none()));
-    }
-}
-
 impl<'a> Rejects<'a> {
     pub fn new(table: RejectsTable<'a>, followed: &'a Relation, stamps: Option<Stamps>, followed_through: i64) -> Self {
         Self {
             followed,
             stamps,
             table,
-            displaced: Displaced::default(),
             since_gap: KeysSinceGap::default(),
             deleted: Deleted::Unknown,
             index: HashMap::new(),
@@ -114,8 +104,6 @@ impl<'a> Rejects<'a> {
 
     /// The writes for a batch, to the table, its rejects and its stamps.
     pub async fn writes(&mut self, job: &Job, decoded: Decoded, retried: &Retried) -> Result<Vec<Write>> {
-        let names_table = |stamp: &Stamp| stamp.table.is_some_and(UpstreamTable::is_in_key);
-        let is_routed = decoded.has_several_tables || decoded.stamps.iter().any(names_table);
         let Decoded { mut replay, stamps, rejects, incomplete, expectations, awaits_new_key, repeats_deletion, .. } =
             decoded;
         if !rejects.is_empty() || !incomplete.is_empty() {
@@ -124,10 +112,6 @@ impl<'a> Rejects<'a> {
         let needs_stored_rows = !incomplete.is_empty() || !expectations.is_empty() || awaits_new_key;
         let mut restored = None;
         let mut changes = Changes { retried, removed: retried.keys().copied().collect(), added: BTreeMap::new() };
-        // The rejects of the rows that are forgotten stay.
-        if replay.truncates || self.displaced.bytes > share::max_reject_index_bytes() {
-            self.displaced = Displaced::default();
-        }
         if replay.truncates {
             (self.index, self.index_bytes) = Default::default();
             self.stamps.iter_mut().for_each(Stamps::clear);
@@ -143,7 +127,7 @@ impl<'a> Rejects<'a> {
             if let Some(stored) = &mut self.stamps {
                 let of_rows = keys.iter().map(|key| key.data()).zip(stamps.iter().copied());
                 let messages = Vec::from_iter(of_rows.chain(rejects.iter().filter_map(Reject::keyed_stamp)));
-                stored.load(job, messages, is_routed).await?;
+                stored.load(job, messages).await?;
             }
             let mut replaced = Replaced::new(self.followed, &replay, &keys, &expectations);
             if needs_stored_rows {
@@ -193,16 +177,7 @@ impl<'a> Rejects<'a> {
                 self.add_unless_superseded(reject, changes);
             }
             let rows = row..row + 1 + usize::from(incomplete.contains_key(&(row + 1)));
-            let deletes = &replaced.replay.put.deletes;
-            let has_row = |row: usize| deletes.get(row) != Some(&true);
-            let is_of_other_row = match rows.len() {
-                1 => self.is_of_other_row(keys.row(row).data(), stamps[row], has_row(row), changes),
-                _ => {
-                    rows.clone().for_each(|row| self.doubt_shared_key(keys.row(row).data(), stamps[row], changes));
-                    false
-                }
-            };
-            if is_of_other_row || self.are_late(rows.clone(), keys, stamps, has_row, changes) {
+            if self.are_late(rows.clone(), keys, stamps, changes) {
                 is_kept.resize(rows.end, false);
                 continue;
             }
@@ -256,46 +231,12 @@ impl<'a> Rejects<'a> {
         is_kept
     }
 
-    /// Whether a whole row or a deletion must leave its key's row alone, as that is of [another upstream table](super::routed).
-    fn is_of_other_row(&mut self, key: &[u8], stamp: Stamp, has_row: bool, changes: &mut Changes) -> bool {
-        let Some((stamps, table)) = self.stamps.as_ref().zip(stamp.table) else { return false };
-        let (owner, is_late) = (stamps.of_other_table(key, stamp), stamps.arrival(key, stamp) != Arrival::InOrder);
-        let is_missing = has_row && is_late && owner.is_some();
-        let displaced = if is_missing || is_late && owner.is_none() { None } else { self.displaced.settle(key, table) };
-        changes.remove(displaced.flatten());
-        let Some(owner) = owner else { return false };
-        let is_in_doubt = match has_row {
-            true => self.displaced.add(key, owner.table.filter(|_| !is_late).unwrap_or(table), stamp.place),
-            // Unless it is older than the row, it is of one that was never read, or the table has been renamed.
-            false => displaced.is_none() && !is_late && !(1..=owner.lsn).contains(&stamp.lsn),
-        };
-        if is_in_doubt {
-            self.add(Reject::without_message(stamp, SHARED_KEY.into()), changes);
-        }
-        is_missing || !has_row
-    }
-
-    /// The same for a message that lacks a value, which it would take from that row. Its reject stays whatever follows.
-    fn doubt_shared_key(&mut self, key: &[u8], stamp: Stamp, changes: &mut Changes) {
-        if self.stamps.as_ref().is_some_and(|stamps| stamps.of_other_table(key, stamp).is_some()) {
-            self.add(Reject::without_message(stamp, SHARED_KEY.into()), changes);
-        }
-    }
-
     /// Whether a newer message has come before the one that these rows are of. Unless that has made it moot, it is rejected.
-    fn are_late(
-        &mut self,
-        rows: Range<usize>,
-        keys: &Rows,
-        stamps: &[Stamp],
-        has_row: impl Fn(usize) -> bool,
-        changes: &mut Changes,
-    ) -> bool {
+    fn are_late(&mut self, rows: Range<usize>, keys: &Rows, stamps: &[Stamp], changes: &mut Changes) -> bool {
         let last = rows.end - 1;
         match rows.clone().map(|row| self.arrival(keys.row(row).data(), stamps[row], changes)).max() {
             None | Some(Arrival::InOrder) => {
-                rows.clone()
-                    .for_each(|row| self.note(keys.row(row).data(), stamps[row], rows.len() == 1, has_row(row)));
+                rows.clone().for_each(|row| self.note(keys.row(row).data(), stamps[row], rows.len() == 1));
                 return false;
             }
             Some(Arrival::Superseded) if keys.row(rows.start) == keys.row(last) => {}
@@ -306,13 +247,9 @@ impl<'a> Rejects<'a> {
 
     fn add_unless_superseded(&mut self, mut reject: Reject, changes: &mut Changes) {
         let Some((key, stamp)) = reject.keyed_stamp() else { return self.add(reject, changes) };
-        // The other table's next message would supersede it.
-        if self.stamps.as_ref().is_some_and(|stamps| stamps.of_other_table(key, stamp).is_some()) {
-            return self.doubt_shared_key(key, stamp, changes);
-        }
         match self.arrival(key, stamp, changes) {
             Arrival::InOrder => {
-                self.note(key, stamp, false, true);
+                self.note(key, stamp, false);
                 if self.since_gap.note(key, stamp) {
                     reject.reason.insert_str(0, BEHIND_GAP);
                 }
@@ -331,13 +268,14 @@ impl<'a> Rejects<'a> {
         }
     }
 
-    fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool, has_row: bool) {
-        self.stamps.iter_mut().for_each(|stamps| stamps.note(key, stamp, is_whole, has_row));
+    fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool) {
+        self.stamps.iter_mut().for_each(|stamps| stamps.note(key, stamp, is_whole));
     }
 
     /// Removes a key's rejects from the list.
     fn supersede(&mut self, key: &[u8], changes: &mut Changes) {
-        changes.remove(self.remove(key));
+        let superseded = self.remove(key).into_iter();
+        changes.removed.extend(superseded.filter(|place| changes.added.remove(place).is_none()));
     }
 
     fn add(&mut self, mut reject: Reject, changes: &mut Changes) {

@@ -360,7 +360,7 @@ impl Session<'_> {
 
     /// The stamps of the table's keys, if its partitions are merged.
     fn stamps(&self, snapshot: &dyn Snapshot, offsets: &LastReads) -> Result<Option<Stamps>> {
-        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation)?, offsets));
+        let stamps = |id| Ok(Stamps::new(StampsTable::new(id, self.relation, snapshot.catalog())?, offsets));
         snapshot.catalog().stamps_of(self.table).map(stamps).transpose()
     }
 

@@ -24,7 +24,6 @@ use super::history_token::LastReads;
 use super::row_key::RowKey;
 use super::share;
 use super::stamps_table::{Latest, StampsTable};
-use super::upstream_table::UpstreamTable;
 use crate::job::Job;
 
 /// About what a key takes in a hash table that is half full, besides its own bytes.
@@ -42,8 +41,6 @@ pub struct Stamp {
     pub lsn: u64,
     /// See [`Message::gap`](super::message::Message::gap).
     pub gap: Option<u64>,
-    /// The table upstream that it is of, if it shows that.
-    pub table: Option<UpstreamTable>,
 }
 
 /// How a message relates to the last one of its key.
@@ -84,12 +81,11 @@ impl Stamps {
         (self.young, self.old, self.young_bytes, self.watermark) = Default::default();
     }
 
-    /// Caches the stored stamps that may be newer than a batch's messages, or all if the topic `is_routed`. All earlier batches must
-    /// have been admitted.
-    pub async fn load(&mut self, job: &Job, mut messages: Vec<(&[u8], Stamp)>, is_routed: bool) -> Result<()> {
+    /// Caches the stored stamps that may be newer than a batch's messages. All earlier batches must have been admitted.
+    pub async fn load(&mut self, job: &Job, mut messages: Vec<(&[u8], Stamp)>) -> Result<()> {
         self.evict();
         messages.retain(|&(key, Stamp { timestamp_ms, .. })| {
-            timestamp_ms.is_some() && (is_routed || timestamp_ms <= self.watermark) && self.cached(key).is_none()
+            timestamp_ms.is_some() && timestamp_ms <= self.watermark && self.cached(key).is_none()
         });
         if messages.is_empty() {
             return Ok(());
@@ -108,10 +104,8 @@ impl Stamps {
     /// How a message of the [loaded](Self::load) batch has arrived. One without a timestamp is never late.
     pub fn arrival(&self, key: &[u8], stamp: Stamp) -> Arrival {
         let is_newer = |latest: &&Latest| {
-            // Another table's deletion says nothing of this one's row.
             latest.partition != stamp.place.0
-                && (latest.has_row || !latest.is_of_other_table(stamp.table))
-                && Self::as_latest(stamp, true, true).is_some_and(|own| latest.rank() > own.rank())
+                && self.as_latest(stamp, true).is_some_and(|own| latest.rank() > own.rank())
         };
         match self.cached(key).filter(is_newer) {
             None => Arrival::InOrder,
@@ -120,16 +114,11 @@ impl Stamps {
         }
     }
 
-    /// The stamp of the key's row, if that is of another upstream table than this message.
-    pub fn of_other_table(&self, key: &[u8], stamp: Stamp) -> Option<Latest> {
-        self.cached(key).filter(|it| it.has_row && it.is_of_other_table(stamp.table)).copied()
-    }
-
-    /// Makes a message the latest of its key, after which upstream `has_row` or not.
-    pub fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool, has_row: bool) {
-        let Some(own) = Self::as_latest(stamp, is_whole, has_row) else { return };
+    /// Makes a message the latest of its key.
+    pub fn note(&mut self, key: &[u8], stamp: Stamp, is_whole: bool) {
+        let Some(own) = self.as_latest(stamp, is_whole) else { return };
         let higher = self.cached(key).filter(|it| it.partition == own.partition && it.rank() > own.rank());
-        let latest = Latest { is_whole, has_row, table: own.table, ..*higher.unwrap_or(&own) };
+        let latest = Latest { is_whole, ..*higher.unwrap_or(&own) };
         self.cache(key, latest);
         self.noted.0.append_value(key);
         self.noted.1.push(latest);
@@ -141,11 +130,11 @@ impl Stamps {
     }
 
     fn as_latest(
-        Stamp { place, timestamp_ms, lsn, table, .. }: Stamp,
+        &self,
+        Stamp { place: (partition, _), timestamp_ms, lsn, .. }: Stamp,
         is_whole: bool,
-        has_row: bool,
     ) -> Option<Latest> {
-        Some(Latest { partition: place.0, timestamp_ms: timestamp_ms?, lsn, is_whole, has_row, table })
+        Some(Latest { partition, timestamp_ms: timestamp_ms?, lsn: if self.table.has_lsn { lsn } else { 0 }, is_whole })
     }
 
     fn cached(&self, key: &[u8]) -> Option<&Latest> {

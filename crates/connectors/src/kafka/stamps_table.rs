@@ -12,12 +12,10 @@ use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::Put;
-use seamline_core::{RelationId, Result};
+use seamline_core::{Catalog, RelationId, Result};
 
 use super::row_key::row_keys;
-use super::upstream_table::UpstreamTable;
 
-const COLUMNS: usize = 7;
 const KEYS_PER_READ: usize = 8192;
 const CONCURRENT_READS: usize = 4;
 
@@ -30,17 +28,9 @@ pub struct Latest {
     pub lsn: u64,
     /// Whether it was a whole row or a deletion.
     pub is_whole: bool,
-    /// The table upstream that it is of, if it showed that; and whether that table then has the row.
-    pub table: Option<UpstreamTable>,
-    pub has_row: bool,
 }
 
 impl Latest {
-    /// Whether it is known not to be of this `table`.
-    pub fn is_of_other_table(&self, table: Option<UpstreamTable>) -> bool {
-        self.table.zip(table).is_some_and(|(own, other)| own.differs_from(other))
-    }
-
     /// Of two partitions, the one with the higher rank has the key's value.
     pub fn rank(&self) -> (i64, u64, i32) {
         (self.timestamp_ms, self.lsn, self.partition)
@@ -51,25 +41,31 @@ pub struct StampsTable {
     id: RelationId,
     /// Turns [row keys](super::row_key::RowKey) back into their columns.
     converter: RowConverter,
+    /// Whether it has the column `lsn`, which those from before format 28 lack.
+    pub has_lsn: bool,
 }
 
 impl StampsTable {
-    pub fn new(id: RelationId, followed: &Relation) -> Result<Self> {
+    pub fn new(id: RelationId, followed: &Relation, catalog: &Catalog) -> Result<Self> {
         let field = |&column: &usize| SortField::new(followed.columns[column].data_type.clone());
-        Ok(Self { id, converter: RowConverter::new(followed.key().iter().map(field).collect())? })
+        let has_lsn = catalog.get(id).is_some_and(|stamps| stamps.position("lsn").is_some());
+        Ok(Self { id, has_lsn, converter: RowConverter::new(followed.key().iter().map(field).collect())? })
+    }
+
+    fn width(&self) -> usize {
+        4 + usize::from(self.has_lsn)
     }
 
     /// The write that gives each of these row keys its stamp, in order.
     pub fn put<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, stamps: &[Latest]) -> Result<Put> {
-        let columns = vec![
+        let mut columns = vec![
             self.stored(keys)?,
             Arc::new(Int32Array::from_iter_values(stamps.iter().map(|it| it.partition))),
             Arc::new(Int64Array::from_iter_values(stamps.iter().map(|it| it.timestamp_ms))),
             Arc::new(BooleanArray::from_iter(stamps.iter().map(|it| it.is_whole))),
             Arc::new(Int64Array::from_iter_values(stamps.iter().map(|it| it.lsn as i64))),
-            Arc::new(Int32Array::from_iter(stamps.iter().map(|it| it.table.map(|table| table.0 as i32)))),
-            Arc::new(BooleanArray::from_iter(stamps.iter().map(|it| it.has_row))),
         ];
+        columns.truncate(self.width());
         Ok(Put::new(self.id, batch_of(columns, stamps.len())))
     }
 
@@ -87,19 +83,16 @@ impl StampsTable {
         let values = batch_of(vec![keys.clone()], keys.len());
         let wanted = row_keys(values.columns(), &[0])?;
         let selection = Selection { pins: vec![Pin { column: 0, values }], ..Selection::default() };
-        let read = Read { relation: self.id, selection, columns: (0..COLUMNS).collect() };
+        let read = Read { relation: self.id, selection, columns: (0..self.width()).collect() };
         let batches: Vec<RecordBatch> = stream::select_all(snapshot.read_unchecked(read).await?).try_collect().await?;
         let indices: HashMap<_, _> = wanted.iter().zip(first..).collect();
         let mut found = Vec::new();
         for batch in batches {
-            let tables = batch.column(5).as_primitive::<Int32Type>();
             let latest = |row| Latest {
                 partition: batch.column(1).as_primitive::<Int32Type>().value(row),
                 timestamp_ms: batch.column(2).as_primitive::<Int64Type>().value(row),
                 is_whole: batch.column(3).as_boolean().value(row),
-                lsn: batch.column(4).as_primitive::<Int64Type>().value(row) as u64,
-                table: tables.is_valid(row).then(|| UpstreamTable(tables.value(row) as u32)),
-                has_row: batch.column(6).as_boolean().value(row),
+                lsn: batch.columns().get(4).map_or(0, |lsns| lsns.as_primitive::<Int64Type>().value(row) as u64),
             };
             let keys = row_keys(batch.columns(), &[0])?;
             found.extend(keys.iter().enumerate().filter_map(|(row, key)| Some((*indices.get(&key)?, latest(row)))));

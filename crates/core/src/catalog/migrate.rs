@@ -4,12 +4,9 @@
 //! leader stores the result with its first commit.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array};
 
 use super::misplanned::may_be_misplanned;
-use super::{Catalog, Column, Constant, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
+use super::{Catalog, Definition, Kind, Noun, Relation, SystemColumns, View, ViewState, name};
 use crate::access::{Acl, Principal, Privileges, Role, Securable};
 use crate::source::Source;
 use crate::unread_fields::UnreadFields;
@@ -27,7 +24,6 @@ const STEPS: &[Step] = &[
     (32, ask_for_check),
     (33, withhold_until_checked),
     (34, withhold_namesakes),
-    (34, widen_stamps),
     (34, note_ignored_columns),
 ];
 
@@ -59,20 +55,6 @@ fn withhold_unfilled_columns(table: &mut Relation) {
         }
     }
     table.source.as_mut().expect("it follows a topic").unread_fields = Some(unread);
-}
-
-/// Gives a table of [stamps](Relation::stamps) the columns that it lacks. The upstream table of its rows is unknown.
-fn widen_stamps(stamps: &mut Relation) {
-    let added: [(_, _, ArrayRef); 3] = [
-        ("lsn", "bigint", Arc::new(Int64Array::from(vec![0]))),
-        ("upstream_table", "integer", Arc::new(Int32Array::new_null(1))),
-        ("has_row", "boolean", Arc::new(BooleanArray::from(vec![false]))),
-    ];
-    for (name, sql_type, missing) in added {
-        if stamps.is_stamps() && stamps.position(name).is_none() {
-            stamps.add_column(Column::plain((name, missing.data_type().clone(), sql_type)), Constant::new(missing));
-        }
-    }
 }
 
 /// Has reads fail of a Kafka table's added columns whose fields may have gone to a column with their name in another case.

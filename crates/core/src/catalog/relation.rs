@@ -54,7 +54,7 @@ impl Collation {
 
 impl Column {
     /// One with this name, stored type and SQL type, and nothing else.
-    pub(super) fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
+    fn plain((name, data_type, sql_type): (&str, DataType, &str)) -> Self {
         Self {
             name: name.into(),
             data_type,
@@ -245,8 +245,6 @@ impl Relation {
             ("timestamp_ms", DataType::Int64, "bigint"),
             ("is_whole", DataType::Boolean, "boolean"),
             ("lsn", DataType::Int64, "bigint"),
-            ("upstream_table", DataType::Int32, "integer"),
-            ("has_row", DataType::Boolean, "boolean"),
         ];
         let kind = Kind::Table { key: vec![0] };
         self.merges_partitions().then(|| Self::new(String::new(), columns.map(Column::plain).into(), kind))

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Dataflow, clock_row};
 use crate::backfill::{Backfill, Ranges, ScanPositions};
-use crate::graph::{ERRORS, Fingerprint};
+use crate::graph::{ERRORS, Fingerprint, rows_of};
 
 /// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
 #[derive(Default, Serialize, Deserialize)]
@@ -95,10 +95,10 @@ impl Dataflow {
             None => self.catalog.get(id).is_some_and(|relation| relation.view().is_none()),
         });
         manifest.traces.retain(|id, _| ![RelationId::CLOCK, RelationId::UNIT].contains(&id.relation));
-        // An earlier release may have stored these tables with fewer columns.
-        let has_grown = |id| id == RelationId::OFFSETS || self.catalog.get(id).is_some_and(|it| it.is_stamps());
-        for (&id, rows) in manifest.traces.iter_mut().filter(|(id, _)| has_grown(id.relation)) {
-            *rows = Arc::new(Trace::clone(rows).in_layout(self.state.trace(id).layout().clone()));
+        // An earlier release may have stored this table with fewer columns.
+        if let Some(offsets) = manifest.traces.get_mut(&rows_of(RelationId::OFFSETS)) {
+            let layout = self.state.trace(rows_of(RelationId::OFFSETS)).layout().clone();
+            *offsets = Arc::new(Trace::clone(offsets).in_layout(layout));
         }
         manifest
     }

@@ -22,7 +22,6 @@ use super::record::{Presence, Reason, Record, set_option};
 use super::upsert::{check_whole, stored_in_doubt, upsert};
 use crate::kafka::message::{Mark, Message};
 use crate::kafka::registry::subject;
-use crate::kafka::upstream_table::UpstreamTable;
 use crate::rows::Rows;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -41,8 +40,6 @@ pub enum Format {
 pub struct Findings {
     /// Its place in upstream's log, or 0.
     pub lsn: u64,
-    /// The table upstream that it is of, if it shows that.
-    pub table: Option<UpstreamTable>,
     /// That of its last row.
     pub expectation: Option<Expectation>,
     /// Those that haven't been [noted](Interpreter::note_unread_fields).
@@ -194,7 +191,6 @@ impl Interpreter {
         let is_new_key =
             message.mark == Mark::NewKey || matches!(&parsed, Parsed::Event(event) if self.events.is_new_key(event));
         let rows_before = rows.len();
-        findings.table = parsed.table();
         let effect = match &mut parsed {
             Parsed::Event(event) => {
                 event.may_be_repeated = self.events.record_key_change(event, is_new_key) || message.is_backlog;
@@ -301,16 +297,6 @@ impl<'a> Parsed<'a> {
         findings.doubted.extend(doubts.into_iter().flat_map(|(doubt, all)| all.into_iter().map(move |it| (doubt, it))));
         let lacks_default = |&it: &usize| row.field(it).is_some_and(|it| it.default.is_none() || !it.is_optional);
         findings.without_default.extend((0..columns.len()).filter(|_| producer.awaits_check).filter(lacks_default));
-    }
-
-    fn table(&self) -> Option<UpstreamTable> {
-        let (key, source) = match self {
-            Self::Event(event) => (event.key.as_ref(), event.table),
-            Self::Tombstone(key) => (key.as_ref(), None),
-            Self::Row(Row { key: Some(Key::Json(key)), .. }) => (Some(key), None),
-            Self::Row(_) => (None, None),
-        };
-        key.and_then(|key| key.routed_from).map(UpstreamTable::in_key).or(source.map(UpstreamTable::in_source))
     }
 
     fn new_row(&self) -> Option<&Object<'_>> {

@@ -77,11 +77,10 @@ impl Reader {
         let Part { text, schema, .. } = part;
         let (mut matcher, mut unmatched_bytes) = (self.columns.matcher(), 0);
         let mut is_from_debezium = schema.is_flattened;
-        let (mut noted_from, mut has_op, mut routed_from) = (0, false, None);
+        let (mut noted_from, mut has_op) = (0, false);
         part.members(|name, value| {
             is_from_debezium |= is_added_by_debezium(name, value);
             has_op |= name == OP_FIELD;
-            routed_from = routed_from.or((name == ROUTING_FIELD).then_some(value));
             if !matcher.offer(name, value) && name != ROUTING_FIELD {
                 unmatched_bytes += if self.columns.is_on_path(name) { 0 } else { value.len() };
                 if value != "null" {
@@ -144,7 +143,6 @@ impl Reader {
             unread_fields,
             is_from_debezium,
             may_be_flattened,
-            routed_from,
         })
     }
 
@@ -193,8 +191,6 @@ pub struct Object<'a> {
     pub is_from_debezium: bool,
     /// Whether it has the form of a flattened event without a schema, as many other producers' messages have.
     pub may_be_flattened: bool,
-    /// The value of its [`ROUTING_FIELD`].
-    pub routed_from: Option<&'a str>,
 }
 
 impl Object<'_> {

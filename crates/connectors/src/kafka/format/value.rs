@@ -47,7 +47,11 @@ impl Conversion<'_> {
                 let stored = if ty == Type::Real { text.parse::<f32>().map_or(wide, f64::from) } else { wide };
                 let is_decimal = matches!(self.logical, Logical::Decimal(_) | Logical::VariableScale);
                 let was_float = !is_decimal && text.contains(['.', 'e', 'E']);
-                let is_kept = self.logical == Logical::Float || was_float && stored == wide || has_digits(stored, text);
+                // Java before 19 misprints the last digit of some very large floats.
+                let may_be_misprinted =
+                    self.logical == Logical::Unknown && wide.abs() > 1e19 && digits(text).len() <= 9;
+                let was_narrow = self.logical == Logical::Float || may_be_misprinted;
+                let is_kept = was_narrow || was_float && stored == wide || has_digits(stored, text);
                 wide.is_finite() && !is_kept
             }),
             // Other producers' timestamps may be meant for a date.
@@ -226,12 +230,14 @@ impl Conversion<'_> {
     }
 }
 
+/// The significant digits of a number.
+fn digits(text: &str) -> String {
+    let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+    String::from_iter(mantissa.chars().filter(char::is_ascii_digit)).trim_matches('0').to_owned()
+}
+
 /// Whether a `float` gives the significant digits of `text`, if it is printed with as many.
 fn has_digits(float: f64, text: &str) -> bool {
-    let digits = |text: &str| {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
-        String::from_iter(mantissa.chars().filter(char::is_ascii_digit)).trim_matches('0').to_owned()
-    };
     let wanted = digits(text);
     // No float has more digits than this.
     let after_point = wanted.len().clamp(1, 800) - 1;
