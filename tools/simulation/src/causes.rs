@@ -138,7 +138,8 @@ impl Causes {
         } else if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
             assert!(clock::now() < self.recoveries_until || is_any_out && is_return_timely, "a recovery without cause");
             self.interrupted_returns += u64::from(self.is_taking_back && clock::now() < self.recoveries_until);
-            let needed = 2 * Mark::WorkerStranded.count() + self.interrupted_returns;
+            let stranded = Mark::WorkerStranded.count();
+            let needed = 2 * stranded + self.interrupted_returns.min(stranded);
             assert!(recoveries <= needed, "more recoveries than stranded workers need");
         }
         self.is_taking_back = is_any_out && is_returning;
