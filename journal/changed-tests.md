@@ -142,3 +142,26 @@ One test was weakened afterwards, and nobody has reviewed that. `test_a_flood_wh
 so the margin depends on the machine, and only another way of ending epochs would cure that. It is now a known issue: the 5 s are its excused assertion, and over 10 s still fails.
 
 So was `test_a_cancel_request_may_reach_any_worker_but_needs_the_secret`, also unreviewed. It hung in a full run, and on a quiet machine a first cancel request was often lost. That no request is lost is now its excused assertion, and a known issue. A second request must still stop the statement.
+
+## Between 0.33.0 and 0.34.0
+
+Four testers, all models, reviewed the tests that others had changed. No person has. They read the changes, and ran few of them.
+
+| tests | verdict | now |
+| --- | --- | --- |
+| `store/tests/wal.rs`, `test_recursion`, `test_security_barriers`, `test_iceberg_tables`, `narrow_links`, `budget`, `meanings/calls.txt` | The old ones pinned a bug or followed moved code. As strict. | Kept. |
+| `test_sessions`, `test_serializable_creations` | Stricter, as their marks are gone. One commit had dropped a test of a cancel request that still fails. | That test is back, and marked. |
+| `cluster/freshness.rs` | **Loosened,** from one peak under 3.3 s to a mean of eight. | Restored, and passes. It failed for two of eight other draws, which we didn't try on 0.33.0. |
+| `test_iceberg_sinks` | Weaker: it no longer bounded `replace` snapshots. | Restored. |
+| `scenarios/gate.rs` | It pinned a veto that was the bug, but had also lost its narrow link. | The link is back, **with a looser time:** out within 30 s, where it was kept at 9 s and out by 12. |
+| `scenarios/membership.rs` | It no longer showed a drain's deadline. | A test in `cluster/deadlines.rs` does. |
+| `scenarios/overload.rs` | Two sound tests went with the rule that held second homes back. | **Nothing shows that their fetches don't slow a recovery.** |
+| `hedge/tests.rs` | One claims less: a slow request is kept only if samples are as slow. | A test on real processes covers the gap that the tester found. |
+| `audit/suspects.rs` | Looser, as a worker that stops all commits may now go beyond the third. | It also demands that the leader has named that worker, and takes its word. |
+| `audit/commits.rs` | Rightly excuses a new view that starts again with another plan, after seed 1000159 failed. It excuses any new plan. | Kept. |
+| `causes.rs` | Its bound was too low for a return that a failover interrupts, as seed 2000033 showed. The first excuse had no bound. | One for each stranded worker. |
+| The simulation's faults of reads | They check rows, but can't see a needless rebuild. The one certain fault is always a flipped bit. | Kept. |
+| `test_documents`, `test_tutorial` | **Looser, and the old ones were not wrong.** The README now names all open bugs, not five, and may have 2,000 words for 1,200. | Kept. Nothing compares its lines with the known issues. |
+| `test_an_owners_limit_holds_however_the_rows_arrive` | New, and marked for both paths, so it guards nothing. | Open. |
+
+Nobody has reviewed two later changes. `a_bad_minute_of_the_bucket_...` draws its faults by node, name and attempt, at the same rates. The harness makes a new producer after it has lowered a mock broker's versions.

@@ -54,3 +54,8 @@ It has nine workers at most, so it tries the order of the leader's inputs and st
 - A command that adds to the catalog measures all of it, so commands come at some hundred a second among 5,000 views. Reports don't wait for them.
 - A commit that changes over 32 relations encodes the whole catalog on the leader's thread.
 - A worker passes over all unfinished views whenever steps have finished. So 2,000 views that trail at once take seconds to catch up, though no other view waits for them.
+
+## Slow links among 120 workers
+
+We slowed the network of 120 workers on one machine of 32 cores for 25 s during a bulk load, with a release build, beside other work. The cluster committed again, and the leader then took 14% of a core. At 0.33.0 the leader of 56 workers never committed again.
+But the leader logged 91 times that a worker was left out, where the run with 56 had none. We didn't keep that log, and don't know the reasons.
