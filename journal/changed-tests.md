@@ -153,7 +153,7 @@ Four testers, all models, reviewed the tests that others had changed. No person 
 | `test_sessions`, `test_serializable_creations` | Stricter, as their marks are gone. One commit had dropped a test of a cancel request that still fails. | That test is back, and marked. |
 | `cluster/freshness.rs` | **Loosened,** from one peak under 3.3 s to a mean of eight. | Restored, and passes. It failed for two of eight other draws, which we didn't try on 0.33.0. |
 | `test_iceberg_sinks` | Weaker: it no longer bounded `replace` snapshots. | Restored. |
-| `scenarios/gate.rs` | It pinned a veto that was the bug, but had also lost its narrow link. | The link is back, **with a looser time:** out within 30 s, where it was kept at 9 s and out by 12. |
+| `scenarios/gate.rs` | It pinned a veto that was the bug, but had also lost its narrow link. | The link is back, and is out within 12 s as before. It no longer has to be kept for 9 s, as it has stopped commits by then. |
 | `scenarios/membership.rs` | It no longer showed a drain's deadline. | A test in `cluster/deadlines.rs` does. |
 | `scenarios/overload.rs` | Two sound tests went with the rule that held second homes back. | **Nothing shows that their fetches don't slow a recovery.** |
 | `hedge/tests.rs` | One claims less: a slow request is kept only if samples are as slow. | A test on real processes covers the gap that the tester found. |

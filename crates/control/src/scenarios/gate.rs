@@ -141,10 +141,10 @@ fn a_worker_with_a_narrow_link_stays_after_a_failover_until_it_has_stopped_commi
         let mut story = of_six(0);
         loss(story.live(5, false, |_| 800)).live(2, true, |_| 800);
         story.hang().transfer(&[("a", "c", 800, 2_000), ("a", "b", 800, 10)]);
-        let mut last_row = String::new();
+        let (mut last_row, deadline) = (String::new(), story.now + Duration::from_secs(12));
         while !story.left_out.contains("c") {
             last_row = story.row("c");
-            assert!(story.wait(100).now < Duration::from_secs(30));
+            assert!(story.wait(100).now <= deadline);
         }
         assert!(last_row.ends_with("the others aren't ready to take over"), "{last_row}");
         assert!(story.row("c").ends_with("commits have stopped, and wait for it"));
