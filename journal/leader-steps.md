@@ -43,6 +43,19 @@ We found four more by reading, and fixed them before the first measurement.
 
 Deciding one command at a time made a bug of its own, which we found by reading. A `FLUSH` was put off by one commit if commands were waiting, and those could now take longer than that. It now goes behind them.
 
+### On a release build
+
+One run of 0.34.0 with 5,000 views, beside the test suite, in ms. **The goal of 100 ms among 1,000 workers is met. That of 20 ms among 120 is missed in 9 of the 23 stories,** whose steps grow with the views and not with the workers.
+
+| story | 120 workers | 1,000 workers |
+| --- | --: | --: |
+| all links are slow | 3 | 47 |
+| a third are cut off from the rest | 8 | 40 |
+| `TRUNCATE` under all views | 10 | 10 |
+| a transaction creates 1,000 views | 42 | 42 |
+| 100 views are replaced | 49 | 48 |
+| the view that all read is replaced: the longest | 91 | 68 |
+
 ## The simulation's charge
 
 The simulation charges each step 5 µs for each allocation and for each KiB, and fails a seed if one takes 100 ms (`simulation/charge`). Processor time would not repeat, and counters in the leader would miss the loop that nobody thought of.
