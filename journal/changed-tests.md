@@ -164,4 +164,4 @@ Four testers, all models, reviewed the tests that others had changed. No person 
 | `test_documents`, `test_tutorial` | **Looser, and the old ones were not wrong.** The README now names all open bugs, not five, and may have 2,000 words for 1,200. | Kept. Nothing compares its lines with the known issues. |
 | `test_an_owners_limit_holds_however_the_rows_arrive` | New, and marked for both paths, so it guards nothing. | Open. |
 
-Nobody has reviewed two later changes. `a_bad_minute_of_the_bucket_...` draws its faults by node, name and attempt, at the same rates. The harness makes a new producer after it has lowered a mock broker's versions.
+Nobody has reviewed three later changes. Three tests wait on `pg_publication_rel`, as PostgreSQL's `pg_publication_tables` fails if a publication is dropped while it is read. `a_bad_minute_of_the_bucket_...` draws its faults by node, name and attempt, at the same rates. The harness makes a new producer after it has lowered a mock broker's versions.

@@ -86,7 +86,7 @@ def test_a_table_stops_and_is_no_longer_published_once_such_a_partition_is_attac
     cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
     upstream.sql("ALTER TABLE t ATTACH PARTITION old DEFAULT")
     await_error(cluster, "t", "stopped")
-    until(lambda: not upstream.sql("SELECT 1 FROM pg_publication_tables"), "it is no longer published")
+    until(lambda: not upstream.sql("TABLE pg_publication_rel"), "it is no longer published")
     upstream.sql("UPDATE t SET n = 2")
 
 

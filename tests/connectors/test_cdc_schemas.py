@@ -1067,7 +1067,7 @@ def test_a_generated_column_in_a_full_identity_is_not_published_from_postgresql_
     follow(cluster, upstream, "t")
     upstream.sql("ALTER TABLE t REPLICA IDENTITY FULL")
     assert "has a generated column" in await_error(cluster, "t", "stopped")
-    until(lambda: not upstream.sql("TABLE pg_publication_tables"), "it is no longer published")
+    until(lambda: not upstream.sql("TABLE pg_publication_rel"), "it is no longer published")
 
 
 def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
@@ -1084,7 +1084,7 @@ def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):
     follow(cluster, upstream, "t")
     upstream.sql("ALTER TABLE t DROP CONSTRAINT t_pkey")
     assert "has no key" in await_error(cluster, "t", "stopped")
-    until(lambda: not upstream.sql("TABLE pg_publication_tables"), "it is no longer published")
+    until(lambda: not upstream.sql("TABLE pg_publication_rel"), "it is no longer published")
     upstream.sql("UPDATE t SET n = 1")
 
 
