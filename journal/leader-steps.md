@@ -71,4 +71,10 @@ It has nine workers at most, so it tries the order of the leader's inputs and st
 ## Slow links among 120 workers
 
 We slowed the network of 120 workers on one machine of 32 cores for 25 s during a bulk load, with a release build, beside other work. The cluster committed again, and the leader then took 14% of a core. At 0.33.0 the leader of 56 workers never committed again.
-But the leader logged 91 times that a worker was left out, where the run with 56 had none. We didn't keep that log, and don't know the reasons.
+But the leader logged 91 times that a worker was left out, where the run with 56 had none.
+
+**A second run, on the idle machine, failed its check** of under 15 s without a commit, once the network was well again. The leader didn't hang.
+
+- While the network was slow, nothing committed for 28 s. Dials between workers timed out, and the leader left a worker out 59 times for that. It began seven generations in 25 s, one with only 8 workers.
+- Commits resumed as the network recovered, and all 120 were back 18 s later.
+- That generation then committed nothing for 15 s or more. The leader was waiting for workers, and then for the store: one disk under the load of all 120. We have not traced why.
